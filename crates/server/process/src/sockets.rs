@@ -49,6 +49,7 @@ pub struct Sending {
     pub receiver_room: Option<u64>,
     /// The shortest of late.
     pub round_trip: Duration,
+    pub smoothed_round_trip: Duration,
     /// The packets that it has sent again, but for those that the other end then said it had twice.
     pub lost: u64,
     /// The most bytes in a packet.
@@ -65,6 +66,7 @@ impl Default for Sending {
             waited_for_receiver: Duration::ZERO,
             receiver_room: None,
             round_trip: Duration::ZERO,
+            smoothed_round_trip: Duration::ZERO,
             lost: 0,
             segment: 1460,
         }
@@ -86,6 +88,7 @@ pub fn sending(socket: RawFd) -> Sending {
         waited_for_receiver: Duration::from_micros(info.tcpi_rwnd_limited),
         receiver_room: has_window.then_some(info.tcpi_snd_wnd.into()),
         round_trip: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
+        smoothed_round_trip: Duration::from_micros(info.tcpi_rtt.into()),
         lost: info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups).into(),
         segment: info.tcpi_snd_mss.max(1).into(),
     }

@@ -45,6 +45,8 @@ pub(super) struct Flights {
     next_line: usize,
     /// The sum of the flights' weights.
     used: u64,
+    /// The part of it that is of far flights.
+    far: u64,
     pub size: Size,
     /// The queue of this broker's link is no longer than that.
     pub link_delay: Duration,
@@ -57,15 +59,20 @@ struct Flight {
     /// It may write so many bytes.
     granted: u64,
     unacknowledged: u64,
-    /// The newest grants, which may still be in this link: when each was made, and its bytes.
-    fresh: VecDeque<(Instant, u64)>,
+    /// The newest of both, which may still be in this link.
+    fresh: u64,
     /// What it takes of the window.
     weight: u64,
+    /// Its bytes take far longer than this link can explain: its receiver is distant, slow or dead.
+    is_far: bool,
     wish: Option<Wish>,
     is_in_line: bool,
     socket: Sending,
     granted_at: Instant,
     looked_at: Instant,
+    faded_at: Instant,
+    /// When bytes were last acknowledged, or it had none on their way.
+    moved_at: Instant,
 }
 
 /// What a connection waits to write.
@@ -101,6 +108,9 @@ impl Flights {
         let lost = (socket.lost as i64 - flight.socket.lost as i64) * socket.segment as i64;
         let (lost, took) = (lost.min(flight.unacknowledged as i64), now - flight.looked_at);
         self.size.note_acknowledged(now, took, acknowledged, lost);
+        if acknowledged > 0 {
+            flight.moved_at = now;
+        }
         flight.unacknowledged -= acknowledged;
         (flight.socket, flight.looked_at) = (socket, now);
         if let Some(wish) = &flight.wish
@@ -115,8 +125,8 @@ impl Flights {
 
     /// Shares out the window's room, and returns whom to wake.
     pub fn grant(&mut self, now: Instant) -> Vec<Waker> {
-        if let Some((since, used)) = self.full_at {
-            self.size.note_full(now - since, used);
+        if let Some((since, near)) = self.full_at {
+            self.size.note_full(now, now - since, near);
         }
         let mut woken = Vec::new();
         while let window = self.size.bytes(now)
@@ -128,19 +138,20 @@ impl Flights {
             self.change(now, id, |it| {
                 let wish = it.wish.take().expect("it was in line");
                 it.granted = room.min(it.room(window)).max(it.least_grant()).min(wish.bytes);
-                it.fresh.push_back((now, it.granted));
+                it.fresh += it.granted;
                 (it.is_in_line, it.granted_at) = (false, now);
                 woken.push(wish.waker);
             });
-            self.size.note_granted(now, self.granted(id), self.used);
+            self.size.note_granted(now, self.granted(id), self.used, self.used - self.far);
         }
-        self.full_at = self.lines.iter().any(|it| !it.is_empty()).then_some((now, self.used));
+        self.full_at = self.lines.iter().any(|it| !it.is_empty()).then_some((now, self.used - self.far));
         woken
     }
 
     pub fn show(&self, now: Instant) {
         self.size.show(now);
         see("s_window_kb", self.size.bytes(now) as f64 / 1e3);
+        see("s_far_kb", self.far as f64 / 1e3);
         see("s_used_kb", self.used as f64 / 1e3);
         see("s_delay_ms", self.link_delay.as_secs_f64() * 1e3);
         see("s_line", self.lines.iter().map(|it| it.len()).sum::<usize>() as f64);
@@ -160,7 +171,10 @@ impl Flights {
 
     /// Its socket is about to be closed.
     pub fn forget(&mut self, id: RawFd) {
-        self.used -= self.flights.remove(&id).map_or(0, |it| it.weight);
+        if let Some(flight) = self.flights.remove(&id) {
+            self.used -= flight.weight;
+            self.far -= flight.far_weight();
+        }
         self.lines.iter_mut().for_each(|line| line.retain(|&it| it != id));
     }
 
@@ -186,11 +200,13 @@ impl Flights {
     fn change(&mut self, now: Instant, id: RawFd, change: impl FnOnce(&mut Flight)) {
         let Some(flight) = self.flights.get_mut(&id) else { return };
         self.used -= flight.weight;
+        self.far -= flight.far_weight();
+        // Time passes first, so that it takes nothing off what is new.
+        flight.fade(now, self.link_delay, self.size.queue(now));
         change(flight);
-        // A distant, slow or dead receiver's bytes leave this link long before they are acknowledged.
-        flight.drop_the_stale(now, self.link_delay + knob_ms("hold", 2.0 * QUEUE.as_secs_f64() * 1e3));
-        flight.weight = flight.weigh();
+        flight.weigh();
         self.used += flight.weight;
+        self.far += flight.far_weight();
     }
 }
 
@@ -199,24 +215,42 @@ impl Flight {
         Self {
             granted: 0,
             unacknowledged: 0,
-            fresh: VecDeque::new(),
+            fresh: 0,
             weight: 0,
+            is_far: false,
             wish: None,
             is_in_line: false,
             socket: Sending::default(),
             granted_at: now,
             looked_at: now,
+            faded_at: now,
+            moved_at: now,
         }
     }
 
-    fn drop_the_stale(&mut self, now: Instant, age: Duration) {
-        while self.fresh.pop_front_if(|(at, _)| now - *at > age).is_some() {}
+    /// A far flight's bytes leave this link long before they are acknowledged. They count for a little less time than
+    /// they earn, which lets it speed up until the link has a queue.
+    fn fade(&mut self, now: Instant, link_delay: Duration, queue: Duration) {
+        let passed = now - std::mem::replace(&mut self.faded_at, now);
+        if self.granted + self.unacknowledged == 0 {
+            self.moved_at = now;
+        }
+        let takes = self.socket.smoothed_round_trip.max(now - self.moved_at);
+        self.is_far = takes > link_delay.mul_f64(knob("farx", 2.0)) + QUEUE.mul_f64(knob("far", 1.5));
+        if self.is_far {
+            let here = link_delay + queue.mul_f64(knob("here", 0.75));
+            self.fresh = (self.fresh as f64 / passed.div_duration_f64(here).exp()) as u64;
+        }
     }
 
-    /// Bytes are acknowledged in order, so those that are left are the newest. None leaves for a receiver that has no room.
-    fn weigh(&self) -> u64 {
-        let may_have_left = self.unacknowledged.min(self.socket.receiver_room.unwrap_or(u64::MAX));
-        (self.granted + may_have_left).min(self.fresh.iter().map(|(_, bytes)| bytes).sum())
+    /// Nothing leaves for a receiver that has no room.
+    fn weigh(&mut self) {
+        self.fresh = self.fresh.min(self.granted + self.unacknowledged);
+        self.weight = self.fresh.min(self.socket.receiver_room.map_or(u64::MAX, |it| it + self.granted));
+    }
+
+    fn far_weight(&self) -> u64 {
+        if self.is_far { self.weight } else { 0 }
     }
 
     /// How much more it may write. TCP knows what its path and its receiver take, so it only keeps the socket supplied.

@@ -13,7 +13,7 @@ use super::turns::Turns;
 const MB: u64 = 1_000_000;
 const MILLISECOND: Duration = Duration::from_millis(1);
 const PACKET: u64 = 9000;
-const SECONDS: u32 = 4;
+const SECONDS: u32 = 8;
 
 /// A connection that always has something to write.
 #[derive(Clone, Copy)]
@@ -25,10 +25,12 @@ struct Sender {
     has_stopped: bool,
     /// Of its own path, in bytes a second.
     own_rate: u64,
-    /// What busy machines add to its shortest round trip, and to the probes of every peer.
+    /// What busy machines add to its round trip, and to the probes of every peer.
     noise: Duration,
-    /// What its path has gained since the kernel noted that shortest round trip.
+    /// What its own path gains after a second.
     detour: Duration,
+    /// In so many of every 50 ms its machine stands still, and acknowledgements pile up.
+    stalls: Duration,
     /// As a consumer does, it asks for the next megabyte only once it has the last.
     waits_for_each_answer: bool,
 }
@@ -40,8 +42,24 @@ const REPLAY: Sender = Sender {
     own_rate: u64::MAX,
     noise: Duration::ZERO,
     detour: Duration::ZERO,
+    stalls: Duration::ZERO,
     waits_for_each_answer: false,
 };
+
+impl Sender {
+    fn rest_of_stall(&self, time: Duration) -> Duration {
+        self.stalls.saturating_sub(Duration::from_micros(time.as_micros() as u64 % 50_000))
+    }
+
+    /// What TCP lets it have on its way.
+    fn tcp_window(&self) -> u64 {
+        match self {
+            Self { has_stopped: true, .. } => 0,
+            Self { round_trip: Some(_), own_rate: u64::MAX, .. } => u64::MAX,
+            _ => 4 * PACKET,
+        }
+    }
+}
 
 /// Of the second half of a run.
 struct Outcome {
@@ -52,10 +70,14 @@ struct Outcome {
 
 /// The link carries `rate` bytes a second. A sender that finds over `buffer` bytes in its queue has a loss.
 fn run(rate: u64, buffer: u64, kinds: &[(usize, Sender)]) -> Outcome {
+    run_on(|_| rate, buffer, kinds)
+}
+
+/// The link's `rate` goes by the millisecond.
+fn run_on(rate: impl Fn(u32) -> u64, buffer: u64, kinds: &[(usize, Sender)]) -> Outcome {
     let of_each = kinds.iter().enumerate().flat_map(|(kind, &(count, it))| vec![(kind, it); count]);
     let senders = Vec::from_iter(of_each);
     let socket = |&(_, it): &(usize, Sender)| Sending {
-        round_trip: it.round_trip.unwrap_or_default(),
         receiver_room: it.has_stopped.then_some(0),
         ..Sending::default()
     };
@@ -67,7 +89,7 @@ fn run(rate: u64, buffer: u64, kinds: &[(usize, Sender)]) -> Outcome {
     for tick in 0..SECONDS * 1000 {
         let (now, counts) = (start + MILLISECOND * tick, tick >= SECONDS * 500);
         if tick % 100 == 0 {
-            flights.link_delay = empty_at.duration_since(now) + senders[0].1.noise;
+            flights.link_delay = empty_at.duration_since(now) + senders[0].1.noise + senders[0].1.stalls / 2;
         }
         for (place, &(kind, sender)) in senders.iter().enumerate() {
             while let Some((_, bytes)) = on_the_way[place].pop_front_if(|(at, _)| *at <= now) {
@@ -86,26 +108,25 @@ fn run(rate: u64, buffer: u64, kinds: &[(usize, Sender)]) -> Outcome {
         }
         flights.grant(now);
         for (place, (_, sender)) in senders.iter().enumerate() {
-            let bytes @ 1.. = flights.granted(place as i32) else { continue };
+            let (bytes, socket) = (flights.granted(place as i32), &mut sockets[place]);
             flights.wrote(now, place as i32, bytes, false);
-            sockets[place].unacknowledged += bytes;
+            (socket.unacknowledged, socket.unsent) = (socket.unacknowledged + bytes, socket.unsent + bytes);
             unwritten[place] = unwritten[place].saturating_sub(bytes);
-            let packets = (0..bytes).step_by(PACKET as usize).map(|from| PACKET.min(bytes - from));
-            for packet in packets.filter(|_| !sender.has_stopped) {
+            while socket.unsent > 0 && socket.unacknowledged - socket.unsent < sender.tcp_window() {
+                let packet = PACKET.min(socket.unsent);
+                socket.unsent -= packet;
                 let takes = |rate| Duration::from_secs_f64(packet as f64 / rate as f64);
-                empty_at = empty_at.max(now) + takes(rate);
-                let queued = (empty_at - now).as_secs_f64() * rate as f64;
-                sockets[place].resent += u64::from(queued > buffer as f64);
+                empty_at = empty_at.max(now) + takes(rate(tick));
+                let queued = (empty_at - now).as_secs_f64() * rate(tick) as f64;
+                socket.lost += u64::from(queued > buffer as f64);
                 let Some(round_trip) = sender.round_trip else { continue };
+                let detour = if tick >= 1000 { sender.detour } else { Duration::ZERO };
                 let before = on_the_way[place].back().map_or(now, |&(at, _)| at);
-                let arrives = (empty_at + round_trip + sender.noise + sender.detour)
+                let arrives = (empty_at + round_trip + sender.noise + detour)
                     .max(before + takes(sender.own_rate));
+                let arrives = arrives + sender.rest_of_stall(arrives - start);
                 on_the_way[place].push_back((arrives, packet));
-                sockets[place].smoothed_round_trip = arrives - now;
-                if !sender.detour.is_zero() {
-                    let carried = sockets[place].unacknowledged as f64;
-                    sockets[place].delivery_rate = (carried / (arrives - now).as_secs_f64()) as u64;
-                }
+                socket.smoothed_round_trip = arrives - now;
             }
         }
         if counts {
@@ -124,12 +145,30 @@ fn replays_fill_a_link_of_any_speed_and_keep_its_queue_short() {
     }
 }
 
-/// A known issue, so it is expected to fail.
 #[test]
-#[should_panic(expected = "most of the link is unused")]
 fn replays_fill_a_link_whose_round_trips_are_longer_for_another_reason() {
-    let seen = run(250 * MB, u64::MAX, &[(200, Sender { noise: 15 * MILLISECOND, ..REPLAY })]);
-    assert!(seen.mb_per_s[0] > 125.0, "most of the link is unused: {:?}", seen.mb_per_s);
+    for noise in [15, 40].map(|ms| ms * MILLISECOND) {
+        let seen = run(250 * MB, u64::MAX, &[(200, Sender { noise, ..REPLAY })]);
+        assert!(seen.mb_per_s[0] > 125.0, "{noise:?}: {:?}", seen.mb_per_s);
+        assert!(seen.longest_queue < 15 * MILLISECOND + noise / 2, "{noise:?}: {:?}", seen.longest_queue);
+    }
+}
+
+#[test]
+fn acknowledgements_that_come_in_bursts_neither_shut_the_window_nor_widen_it_without_end() {
+    for mb_per_s in [20, 250] {
+        let seen = run(mb_per_s * MB, u64::MAX, &[(200, Sender { stalls: 30 * MILLISECOND, ..REPLAY })]);
+        assert!(seen.mb_per_s[0] > 0.5 * mb_per_s as f64, "{mb_per_s}: {:?}", seen.mb_per_s);
+        assert!(seen.longest_queue < 60 * MILLISECOND, "{mb_per_s}: {:?}", seen.longest_queue);
+    }
+}
+
+#[test]
+fn uploads_recover_after_their_link_has_stayed_full() {
+    let left_for_them = |ms| if (500..3500).contains(&ms) { 2 * MB } else { 100 * MB };
+    let seen = run_on(left_for_them, u64::MAX, &[(4, Sender { class: Class::UPLOADS, ..REPLAY })]);
+    assert!(seen.mb_per_s[0] > 95.0, "{:?}", seen.mb_per_s);
+    assert!(seen.longest_queue < 40 * MILLISECOND, "{:?}", seen.longest_queue);
 }
 
 #[test]
@@ -147,9 +186,8 @@ fn a_distant_reader_fills_the_link_too() {
     assert!(seen.longest_queue < 40 * MILLISECOND, "{:?}", seen.longest_queue);
 }
 
-/// A known issue, so it is expected to fail. Without a window it would get 14 MB/s.
+/// Without a window it would get 14 MB/s.
 #[test]
-#[should_panic(expected = "each answer starts slowly")]
 fn a_distant_consumer_gets_an_answer_in_each_round_trip() {
     let round_trip = Some(70 * MILLISECOND);
     let consumer = Sender { round_trip, waits_for_each_answer: true, ..REPLAY };
