@@ -78,6 +78,8 @@ pub struct Lag {
     pub kind: LagKind,
     /// When it last got records.
     pub served_at: Instant,
+    /// How far those took it through the history of its busiest partition, by their own times.
+    pub progress: Duration,
 }
 
 /// Each kind has a share of the link, so no number of replays keeps a consumer from returning to the tail.

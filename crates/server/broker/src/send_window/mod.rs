@@ -229,7 +229,7 @@ impl weir_kafka::SendWindow for Outlet {
         if !state.is_contended(class) {
             return None;
         }
-        let turn = state.turns[class.0].join(self.socket, lag.served_at.into_std());
+        let turn = state.turns[class.0].join(self.socket, lag.served_at.into_std(), lag.progress);
         state.give_turns(Instant::now());
         self.window.look_soon(&mut state);
         Some(turn)

@@ -232,7 +232,7 @@ fn one_upload_and_one_reader_that_catches_up_get_their_shares_beside_200_replays
 fn a_few_readers_have_a_turn_at_a_time_and_the_longest_without_records_first() {
     let (mut turns, now) = (Turns::default(), Instant::now());
     let mut readers =
-        Vec::from_iter((0..10).map(|id| turns.join(id, now - MILLISECOND * id as u32)));
+        Vec::from_iter((0..10).map(|id| turns.join(id, now - MILLISECOND * id as u32, MILLISECOND)));
     let mut let_in = |turns: &mut Turns, after_ms, in_line| {
         turns.give(now + MILLISECOND * after_ms, in_line);
         Vec::from_iter((0..10).filter(|&id| readers[id].try_recv().is_ok()))

@@ -20,11 +20,24 @@ const SENT_WITHIN: Duration = Duration::from_millis(100);
 const BUILT_WITHIN: Duration = Duration::from_millis(50);
 
 pub(super) struct Turns {
-    /// By when they last got records.
-    waiting: BTreeMap<(Instant, RawFd), oneshot::Sender<()>>,
+    waiting: BTreeMap<RawFd, Waiter>,
     /// Those that have had a turn, and when.
     building: BTreeMap<RawFd, Instant>,
     answers_sent: Fading,
+}
+
+struct Waiter {
+    served_at: Instant,
+    progress: Duration,
+    turn: oneshot::Sender<()>,
+}
+
+impl Waiter {
+    /// The inverse of the pace that it would have if it went now.
+    fn claim(&self, now: Instant) -> f64 {
+        let most = weir_bucket::knobs::knob_ms("most", 4000.0);
+        (now - self.served_at).div_duration_f64(self.progress.clamp(most.div_f64(weir_bucket::knobs::knob("ratio", 16.0)), most))
+    }
 }
 
 impl Default for Turns {
@@ -44,9 +57,9 @@ impl Turns {
     }
 
     /// A reader leaves the line by dropping the receiver.
-    pub fn join(&mut self, id: RawFd, served_at: Instant) -> oneshot::Receiver<()> {
+    pub fn join(&mut self, id: RawFd, served_at: Instant, progress: Duration) -> oneshot::Receiver<()> {
         let (sender, turn) = oneshot::channel();
-        self.waiting.insert((served_at, id), sender);
+        self.waiting.insert(id, Waiter { served_at, progress, turn: sender });
         turn
     }
 
@@ -63,8 +76,9 @@ impl Turns {
         self.building.retain(|_, since| now - *since < BUILT_WITHIN);
         let most = weir_bucket::knobs::knob("ahead", ANSWERS_AHEAD as f64) as usize + self.answers_sent.at(now) as usize;
         while in_line + self.building.len() < most
-            && let Some(((_, id), turn)) = self.waiting.pop_first()
+            && let Some((&id, _)) = self.waiting.iter().max_by(|a, b| a.1.claim(now).total_cmp(&b.1.claim(now)))
         {
+            let Waiter { turn, .. } = self.waiting.remove(&id).expect("it has just been found");
             if turn.send(()).is_ok() {
                 self.building.insert(id, now);
             }

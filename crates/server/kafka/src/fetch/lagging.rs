@@ -6,10 +6,11 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{Either, select};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
-use weir_types::{BatchView, Limit};
+use weir_types::{BatchView, Limit, batches};
 
 use super::{Part, Served, memory, served};
 use crate::accounts::LONGEST_HOLD_OF_A_FETCH;
@@ -72,7 +73,7 @@ pub(super) fn judge<B: Backend>(
         fetcher.lag.update(|lag| lag.filter(|_| is_unready()));
         return Verdict::AtTheTail;
     }
-    let lag = kind_of_lag(call, parts, now).map(|kind| Lag { kind, served_at: now });
+    let lag = kind_of_lag(call, parts, now).map(|kind| Lag { kind, served_at: now, progress: progress(parts) });
     if fetcher.lag.replace(lag).is_none() && lag.is_some() {
         if !continues && turn(call).is_some_and(|mut turn| turn.try_recv().is_err()) {
             return Verdict::HasNoTurn;
@@ -102,6 +103,16 @@ fn kind_of_lag<B: Backend>(call: &Call<B>, parts: &[Part], now: Instant) -> Opti
         _ if age < CLOSE_BEHIND => LagKind::StartedLate,
         _ => LagKind::Replays,
     })
+}
+
+/// Of the partition that has most bytes in the answer.
+fn progress(parts: &[Part]) -> Duration {
+    let span = |records: &[Bytes]| {
+        let (first, last) = (batches(records.first()?).next()?, batches(records.last()?).last()?);
+        Some(last.max_timestamp().0.abs_diff(first.first_timestamp().0))
+    };
+    let busiest = served(parts).max_by_key(|it| it.records.iter().map(Bytes::len).sum::<usize>());
+    Duration::from_millis(busiest.and_then(|it| span(&it.records)).unwrap_or_default())
 }
 
 /// A time in the future says as little for a record's freshness as one in the past.
