@@ -50,6 +50,8 @@ pub struct Sending {
     /// The shortest of late.
     pub round_trip: Duration,
     pub smoothed_round_trip: Duration,
+    /// In bytes a second, when it last had enough to send.
+    pub delivery_rate: u64,
     /// The packets that it has sent again, but for those that the other end then said it had twice.
     pub lost: u64,
     /// The most bytes in a packet.
@@ -67,6 +69,7 @@ impl Default for Sending {
             receiver_room: None,
             round_trip: Duration::ZERO,
             smoothed_round_trip: Duration::ZERO,
+            delivery_rate: u64::MAX,
             lost: 0,
             segment: 1460,
         }
@@ -89,6 +92,7 @@ pub fn sending(socket: RawFd) -> Sending {
         receiver_room: has_window.then_some(info.tcpi_snd_wnd.into()),
         round_trip: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
         smoothed_round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+        delivery_rate: if info.tcpi_delivery_rate > 0 { info.tcpi_delivery_rate } else { u64::MAX },
         lost: info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups).into(),
         segment: info.tcpi_snd_mss.max(1).into(),
     }

@@ -18,7 +18,6 @@
 
 mod audit;
 mod client;
-pub mod knobs;
 mod erasure;
 mod finding;
 mod fold;

@@ -79,13 +79,8 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
             turn.asks_for(stored_bytes(&grant.extents));
             downloads.spawn(run_download(shared.clone(), grant, turn));
         };
-        weir_bucket::knobs::see("c_link", f64::from(u8::from(waits_for_the_link)));
-        weir_bucket::knobs::see("c_running", downloads.len() as f64);
-        weir_bucket::knobs::see("c_mem_mb", shared.budget.used() as f64 / 1e6);
-        weir_bucket::knobs::see("c_noroom", f64::from(u8::from(shared.throttle().room(now, shared.is_sealing_behind()) != Room::ForAny)));
         let is_short = shared.schedule().is_short_for_reading_ahead();
         shared.throttle().is_short_of_memory = is_short;
-        weir_bucket::knobs::see("c_short", f64::from(u8::from(is_short)));
 
         let cursor_bytes = shared.schedule().weight();
         shared.metrics.cursor_bytes.set(cursor_bytes);

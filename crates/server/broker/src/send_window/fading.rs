@@ -14,11 +14,11 @@ impl Fading {
     }
 
     pub fn add(&mut self, now: Instant, amount: f64) {
-        self.sum = Some((self.at(now) + amount, now));
+        self.set(now, self.at(now) + amount);
     }
 
-    pub fn raise_to(&mut self, now: Instant, least: f64) {
-        self.sum = Some((self.at(now).max(least), now));
+    pub fn set(&mut self, now: Instant, sum: f64) {
+        self.sum = Some((sum, now));
     }
 
     pub fn at(&self, now: Instant) -> f64 {

@@ -12,7 +12,6 @@ use weir_kafka::LagKind;
 use weir_process::sockets::Sending;
 
 use super::size::{QUEUE, Size};
-use weir_bucket::knobs::*;
 
 /// The kernel wakes nobody for an acknowledgement.
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -20,6 +19,11 @@ pub(super) const LOOK_EVERY: Duration = Duration::from_millis(1);
 const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(100);
 /// A receiver delays its acknowledgement of a single segment.
 const FEWEST_SEGMENTS: u64 = 2;
+/// So few make next to no queue of their own, as in BBR's ProbeRTT. To grow past them takes some round trips, in
+/// which the kernel's average comes to show the path's.
+const FEW_SEGMENTS: u64 = 32;
+/// Room is spread over so many sockets at most. More would only make the writes small.
+const MOST_SHARES: usize = 16;
 
 /// The classes take turns, so each has a quarter of the window at least, however many connections the others have.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,12 +49,12 @@ pub(super) struct Flights {
     next_line: usize,
     /// The sum of the flights' weights.
     used: u64,
-    /// The part of it that is of far flights.
-    far: u64,
+    /// The part of it that is of flights that are not far.
+    near: u64,
     pub size: Size,
     /// The queue of this broker's link is no longer than that.
     pub link_delay: Duration,
-    /// When room was last shared out and what was then used, if that left somebody in line.
+    /// When room was last shared out, and `near` as it was then, if that left somebody in line.
     full_at: Option<(Instant, u64)>,
 }
 
@@ -68,6 +72,9 @@ struct Flight {
     wish: Option<Wish>,
     is_in_line: bool,
     socket: Sending,
+    /// The shortest since it last had next to nothing on its way. The kernel remembers its own shortest for five
+    /// minutes, though the path may have become longer.
+    recent_round_trip: Duration,
     granted_at: Instant,
     looked_at: Instant,
     faded_at: Instant,
@@ -103,24 +110,33 @@ impl Flights {
 
     /// Takes in what the kernel says of the socket.
     pub fn look(&mut self, now: Instant, id: RawFd, socket: Sending) {
-        let Some(flight) = self.flights.get_mut(&id) else { return };
-        let acknowledged = flight.unacknowledged.saturating_sub(socket.unacknowledged);
-        let lost = (socket.lost as i64 - flight.socket.lost as i64) * socket.segment as i64;
-        let (lost, took) = (lost.min(flight.unacknowledged as i64), now - flight.looked_at);
+        let (mut acknowledged, mut lost, mut took) = (0, 0, Duration::ZERO);
+        let link_delay = self.link_delay;
+        self.change(now, id, |it| {
+            acknowledged = it.unacknowledged.saturating_sub(socket.unacknowledged);
+            lost = (socket.lost as i64 - it.socket.lost as i64) * socket.segment as i64;
+            (lost, took) = (lost.min(it.unacknowledged as i64), now - it.looked_at);
+            if acknowledged > 0 {
+                it.moved_at = now;
+            }
+            it.unacknowledged -= acknowledged;
+            (it.socket, it.looked_at) = (socket, now);
+            it.recent_round_trip = match it.path_bytes(link_delay) <= FEW_SEGMENTS * socket.segment
+            {
+                true => socket.smoothed_round_trip,
+                false => socket.smoothed_round_trip.min(it.recent_round_trip),
+            };
+        });
         self.size.note_acknowledged(now, took, acknowledged, lost);
-        if acknowledged > 0 {
-            flight.moved_at = now;
-        }
-        flight.unacknowledged -= acknowledged;
-        (flight.socket, flight.looked_at) = (socket, now);
-        if let Some(wish) = &flight.wish
+        let share = self.share(now);
+        if let Some(flight) = self.flights.get_mut(&id)
+            && let Some(wish) = &flight.wish
             && !flight.is_in_line
-            && flight.room(self.size.bytes(now)) >= flight.least_grant()
+            && flight.room(share, link_delay) >= flight.least_grant()
         {
             flight.is_in_line = true;
             self.lines[wish.class.0].push_back(id);
         }
-        self.change(now, id, |_| {});
     }
 
     /// Shares out the window's room, and returns whom to wake.
@@ -128,38 +144,29 @@ impl Flights {
         if let Some((since, near)) = self.full_at {
             self.size.note_full(now, now - since, near);
         }
-        let mut woken = Vec::new();
-        while let window = self.size.bytes(now)
-            && self.used < window
+        let (share, link_delay, mut woken) = (self.share(now), self.link_delay, Vec::new());
+        while let room @ 1.. = self.size.bytes(now).saturating_sub(self.used)
             && let Some(id) = self.next_in_line()
         {
-            let room = window - self.used;
             self.size.least_grant = self.flights[&id].least_grant();
             self.change(now, id, |it| {
                 let wish = it.wish.take().expect("it was in line");
-                it.granted = room.min(it.room(window)).max(it.least_grant()).min(wish.bytes);
+                it.granted =
+                    room.min(it.room(share, link_delay)).max(it.least_grant()).min(wish.bytes);
                 it.fresh += it.granted;
                 (it.is_in_line, it.granted_at) = (false, now);
                 woken.push(wish.waker);
             });
-            self.size.note_granted(now, self.granted(id), self.used, self.used - self.far);
+            self.size.note_granted(now, self.granted(id), self.used, self.near);
         }
-        self.full_at = self.lines.iter().any(|it| !it.is_empty()).then_some((now, self.used - self.far));
+        self.full_at = self.lines.iter().any(|it| !it.is_empty()).then_some((now, self.near));
         woken
     }
 
-    pub fn show(&self, now: Instant) {
-        self.size.show(now);
-        see("s_window_kb", self.size.bytes(now) as f64 / 1e3);
-        see("s_far_kb", self.far as f64 / 1e3);
-        see("s_used_kb", self.used as f64 / 1e3);
-        see("s_delay_ms", self.link_delay.as_secs_f64() * 1e3);
-        see("s_line", self.lines.iter().map(|it| it.len()).sum::<usize>() as f64);
-        see("s_full", f64::from(u8::from(self.lines.iter().any(|it| !it.is_empty()))));
-        let all = || self.flights.values();
-        see("s_own", all().filter(|it| it.wish.is_some() && !it.is_in_line).count() as f64);
-        see("s_unacked_kb", all().filter(|it| it.weight > 0).map(|it| it.unacknowledged).sum::<u64>() as f64 / 1e3);
-        see("s_unsent_kb", all().filter(|it| it.weight > 0).map(|it| it.socket.unsent).sum::<u64>() as f64 / 1e3);
+    /// What one socket may hold that TCP has not sent. A burst to one receiver would delay all else that goes there.
+    fn share(&self, now: Instant) -> u64 {
+        let in_line: usize = self.lines.iter().map(VecDeque::len).sum();
+        self.size.bytes(now) / 2 / in_line.clamp(1, MOST_SHARES) as u64
     }
 
     fn next_in_line(&mut self) -> Option<RawFd> {
@@ -173,7 +180,7 @@ impl Flights {
     pub fn forget(&mut self, id: RawFd) {
         if let Some(flight) = self.flights.remove(&id) {
             self.used -= flight.weight;
-            self.far -= flight.far_weight();
+            self.near -= flight.near_weight();
         }
         self.lines.iter_mut().for_each(|line| line.retain(|&it| it != id));
     }
@@ -200,13 +207,13 @@ impl Flights {
     fn change(&mut self, now: Instant, id: RawFd, change: impl FnOnce(&mut Flight)) {
         let Some(flight) = self.flights.get_mut(&id) else { return };
         self.used -= flight.weight;
-        self.far -= flight.far_weight();
+        self.near -= flight.near_weight();
         // Time passes first, so that it takes nothing off what is new.
         flight.fade(now, self.link_delay, self.size.queue(now));
         change(flight);
         flight.weigh();
         self.used += flight.weight;
-        self.far += flight.far_weight();
+        self.near += flight.near_weight();
     }
 }
 
@@ -221,6 +228,7 @@ impl Flight {
             wish: None,
             is_in_line: false,
             socket: Sending::default(),
+            recent_round_trip: Duration::ZERO,
             granted_at: now,
             looked_at: now,
             faded_at: now,
@@ -236,9 +244,9 @@ impl Flight {
             self.moved_at = now;
         }
         let takes = self.socket.smoothed_round_trip.max(now - self.moved_at);
-        self.is_far = takes > link_delay.mul_f64(knob("farx", 2.0)) + QUEUE.mul_f64(knob("far", 1.5));
+        self.is_far = takes > 2 * link_delay + QUEUE * 3 / 2;
         if self.is_far {
-            let here = link_delay + queue.mul_f64(knob("here", 0.75));
+            let here = link_delay + queue * 3 / 4;
             self.fresh = (self.fresh as f64 / passed.div_duration_f64(here).exp()) as u64;
         }
     }
@@ -246,16 +254,27 @@ impl Flight {
     /// Nothing leaves for a receiver that has no room.
     fn weigh(&mut self) {
         self.fresh = self.fresh.min(self.granted + self.unacknowledged);
-        self.weight = self.fresh.min(self.socket.receiver_room.map_or(u64::MAX, |it| it + self.granted));
+        self.weight =
+            self.fresh.min(self.socket.receiver_room.map_or(u64::MAX, |it| it + self.granted));
     }
 
-    fn far_weight(&self) -> u64 {
-        if self.is_far { self.weight } else { 0 }
+    fn near_weight(&self) -> u64 {
+        if self.is_far { 0 } else { self.weight }
     }
 
-    /// How much more it may write. TCP knows what its path and its receiver take, so it only keeps the socket supplied.
-    fn room(&self, window: u64) -> u64 {
-        (window / knob("share", 2.0) as u64).max(2 * self.least_grant()).saturating_sub(self.socket.unsent)
+    /// What its own path takes. As in BBR, twice what it has carried in a round trip lets it speed up.
+    /// More would wait in that path, where a far flight's bytes do not count.
+    fn path_bytes(&self, link_delay: Duration) -> u64 {
+        let round_trip =
+            self.recent_round_trip.max(self.socket.round_trip + link_delay) + QUEUE / 4;
+        (2.0 * self.socket.delivery_rate as f64 * round_trip.as_secs_f64()) as u64
+    }
+
+    /// How much more it may write.
+    fn room(&self, share: u64, link_delay: Duration) -> u64 {
+        let left = |most: u64, taken| most.max(2 * self.least_grant()).saturating_sub(taken);
+        left(share, self.socket.unsent)
+            .min(left(self.path_bytes(link_delay), self.socket.unacknowledged))
     }
 
     fn least_grant(&self) -> u64 {

@@ -107,10 +107,6 @@ impl SendWindow {
             for socket in state.flights.due(now) {
                 state.flights.look(now, socket, sending(socket));
             }
-            state.flights.show(now);
-            weir_bucket::knobs::see("t_waiting", state.turns.iter().map(|it| it.counts().0).sum::<usize>() as f64);
-            weir_bucket::knobs::see("t_building", state.turns.iter().map(|it| it.counts().1).sum::<usize>() as f64);
-            weir_bucket::knobs::see("s_looks+", 1.0);
             state.give_turns(now);
             let woken = self.grant(&mut state, now);
             if !woken.is_empty() {
@@ -240,13 +236,10 @@ impl weir_kafka::SendWindow for Outlet {
         if !state.is_contended(Class::of(lag.kind)) {
             return usize::MAX;
         }
-        LEAST_TURN_BYTES
-            .max((state.flights.size.rate(Instant::now()) * TURN.as_secs_f64() * weir_bucket::knobs::knob("turn", 1.0)) as usize)
+        LEAST_TURN_BYTES.max(state.flights.size.sent_in(Instant::now(), TURN) as usize)
     }
 
     fn hold(&self, lag: Lag, bytes: usize) {
-        weir_bucket::knobs::see(["h_behind+", "h_late+", "h_replay+"][lag.kind as usize], bytes as f64 / 1e6);
-        weir_bucket::knobs::see("h_answers+", 1.0);
         self.class.store(Class::of(lag.kind).0, Relaxed);
         self.held_bytes.fetch_add(bytes as u64, Relaxed);
     }

@@ -27,7 +27,7 @@ struct Sender {
     own_rate: u64,
     /// What busy machines add to its round trip, and to the probes of every peer.
     noise: Duration,
-    /// What its own path gains after a second.
+    /// What its path has gained since the kernel noted its shortest round trip.
     detour: Duration,
     /// In so many of every 50 ms its machine stands still, and acknowledgements pile up.
     stalls: Duration,
@@ -78,6 +78,8 @@ fn run_on(rate: impl Fn(u32) -> u64, buffer: u64, kinds: &[(usize, Sender)]) -> 
     let of_each = kinds.iter().enumerate().flat_map(|(kind, &(count, it))| vec![(kind, it); count]);
     let senders = Vec::from_iter(of_each);
     let socket = |&(_, it): &(usize, Sender)| Sending {
+        round_trip: it.round_trip.unwrap_or_default(),
+        delivery_rate: it.own_rate.min(rate(0)),
         receiver_room: it.has_stopped.then_some(0),
         ..Sending::default()
     };
@@ -89,7 +91,8 @@ fn run_on(rate: impl Fn(u32) -> u64, buffer: u64, kinds: &[(usize, Sender)]) -> 
     for tick in 0..SECONDS * 1000 {
         let (now, counts) = (start + MILLISECOND * tick, tick >= SECONDS * 500);
         if tick % 100 == 0 {
-            flights.link_delay = empty_at.duration_since(now) + senders[0].1.noise + senders[0].1.stalls / 2;
+            flights.link_delay =
+                empty_at.duration_since(now) + senders[0].1.noise + senders[0].1.stalls / 2;
         }
         for (place, &(kind, sender)) in senders.iter().enumerate() {
             while let Some((_, bytes)) = on_the_way[place].pop_front_if(|(at, _)| *at <= now) {
@@ -110,7 +113,8 @@ fn run_on(rate: impl Fn(u32) -> u64, buffer: u64, kinds: &[(usize, Sender)]) -> 
         for (place, (_, sender)) in senders.iter().enumerate() {
             let (bytes, socket) = (flights.granted(place as i32), &mut sockets[place]);
             flights.wrote(now, place as i32, bytes, false);
-            (socket.unacknowledged, socket.unsent) = (socket.unacknowledged + bytes, socket.unsent + bytes);
+            (socket.unacknowledged, socket.unsent) =
+                (socket.unacknowledged + bytes, socket.unsent + bytes);
             unwritten[place] = unwritten[place].saturating_sub(bytes);
             while socket.unsent > 0 && socket.unacknowledged - socket.unsent < sender.tcp_window() {
                 let packet = PACKET.min(socket.unsent);
@@ -120,13 +124,16 @@ fn run_on(rate: impl Fn(u32) -> u64, buffer: u64, kinds: &[(usize, Sender)]) -> 
                 let queued = (empty_at - now).as_secs_f64() * rate(tick) as f64;
                 socket.lost += u64::from(queued > buffer as f64);
                 let Some(round_trip) = sender.round_trip else { continue };
-                let detour = if tick >= 1000 { sender.detour } else { Duration::ZERO };
                 let before = on_the_way[place].back().map_or(now, |&(at, _)| at);
-                let arrives = (empty_at + round_trip + sender.noise + detour)
+                let arrives = (empty_at + round_trip + sender.noise + sender.detour)
                     .max(before + takes(sender.own_rate));
                 let arrives = arrives + sender.rest_of_stall(arrives - start);
                 on_the_way[place].push_back((arrives, packet));
                 socket.smoothed_round_trip = arrives - now;
+                if !sender.detour.is_zero() {
+                    let carried = socket.unacknowledged as f64;
+                    socket.delivery_rate = (carried / (arrives - now).as_secs_f64()) as u64;
+                }
             }
         }
         if counts {
@@ -150,14 +157,19 @@ fn replays_fill_a_link_whose_round_trips_are_longer_for_another_reason() {
     for noise in [15, 40].map(|ms| ms * MILLISECOND) {
         let seen = run(250 * MB, u64::MAX, &[(200, Sender { noise, ..REPLAY })]);
         assert!(seen.mb_per_s[0] > 125.0, "{noise:?}: {:?}", seen.mb_per_s);
-        assert!(seen.longest_queue < 15 * MILLISECOND + noise / 2, "{noise:?}: {:?}", seen.longest_queue);
+        assert!(
+            seen.longest_queue < 15 * MILLISECOND + noise / 2,
+            "{noise:?}: {:?}",
+            seen.longest_queue
+        );
     }
 }
 
 #[test]
 fn acknowledgements_that_come_in_bursts_neither_shut_the_window_nor_widen_it_without_end() {
     for mb_per_s in [20, 250] {
-        let seen = run(mb_per_s * MB, u64::MAX, &[(200, Sender { stalls: 30 * MILLISECOND, ..REPLAY })]);
+        let seen =
+            run(mb_per_s * MB, u64::MAX, &[(200, Sender { stalls: 30 * MILLISECOND, ..REPLAY })]);
         assert!(seen.mb_per_s[0] > 0.5 * mb_per_s as f64, "{mb_per_s}: {:?}", seen.mb_per_s);
         assert!(seen.longest_queue < 60 * MILLISECOND, "{mb_per_s}: {:?}", seen.longest_queue);
     }
@@ -231,8 +243,9 @@ fn one_upload_and_one_reader_that_catches_up_get_their_shares_beside_200_replays
 #[test]
 fn a_few_readers_have_a_turn_at_a_time_and_the_longest_without_records_first() {
     let (mut turns, now) = (Turns::default(), Instant::now());
-    let mut readers =
-        Vec::from_iter((0..10).map(|id| turns.join(id, now - MILLISECOND * id as u32, MILLISECOND)));
+    let mut readers = Vec::from_iter(
+        (0..10).map(|id| turns.join(id, now - MILLISECOND * id as u32, MILLISECOND)),
+    );
     let mut let_in = |turns: &mut Turns, after_ms, in_line| {
         turns.give(now + MILLISECOND * after_ms, in_line);
         Vec::from_iter((0..10).filter(|&id| readers[id].try_recv().is_ok()))
@@ -242,4 +255,31 @@ fn a_few_readers_have_a_turn_at_a_time_and_the_longest_without_records_first() {
     turns.built(9);
     assert!(let_in(&mut turns, 2, 1).is_empty(), "that one waits for the window");
     assert_eq!(let_in(&mut turns, 60, 1), [5, 6], "the other two wait for the bucket");
+}
+
+/// How many turns each gets, if they ask again at once. Each turn takes a reader so far through history.
+fn turns_of(progress_ms: &[u32]) -> Vec<u32> {
+    let (mut turns, start) = (Turns::default(), Instant::now());
+    let join =
+        |turns: &mut Turns, id: usize, at| turns.join(id as i32, at, MILLISECOND * progress_ms[id]);
+    let mut readers = Vec::from_iter((0..progress_ms.len()).map(|id| join(&mut turns, id, start)));
+    let mut counts = vec![0; readers.len()];
+    for now in (1..=1000).map(|tick| start + MILLISECOND * tick) {
+        turns.give(now, 2);
+        let id = readers.iter_mut().position(|it| it.try_recv().is_ok()).unwrap();
+        turns.built(id as i32);
+        (readers[id], counts[id]) = (join(&mut turns, id, now), counts[id] + 1);
+    }
+    counts
+}
+
+#[test]
+fn a_reader_of_a_busy_partition_gets_more_turns_but_takes_at_most_half_of_anothers() {
+    let mut progress_ms = [5000; 20];
+    progress_ms[0] = 50;
+    let counts = turns_of(&progress_ms);
+    assert!(counts[0] > 10 * counts[1] && counts[1..].iter().all(|&it| it >= 25), "{counts:?}");
+    let mut all_at_one_time = [0; 20];
+    all_at_one_time[0] = 3_600_000;
+    assert!(turns_of(&all_at_one_time)[0] >= 25);
 }

@@ -1,7 +1,10 @@
 //! Lets the lagging readers of one class begin their fetches, as fast as the window sends their answers.
 //!
-//! Invariant: the one that has gone longest without records goes first, so none starves. An answer waits for
-//! the window for about [`ANSWERS_AHEAD`] others, and [`SENT_WITHIN`].
+//! Every other turn goes to the reader that has gone longest without records. The rest go to the one that moves
+//! most slowly through history, since a busy partition needs more turns than a quiet one to catch up at all.
+//!
+//! Invariant: whatever times the records have, each reader gets at least half of an equal number of turns.
+//! An answer waits for the window for about [`ANSWERS_AHEAD`] others, and [`SENT_WITHIN`].
 
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
@@ -24,6 +27,7 @@ pub(super) struct Turns {
     /// Those that have had a turn, and when.
     building: BTreeMap<RawFd, Instant>,
     answers_sent: Fading,
+    goes_by_pace: bool,
 }
 
 struct Waiter {
@@ -33,31 +37,31 @@ struct Waiter {
 }
 
 impl Waiter {
-    /// The inverse of the pace that it would have if it went now.
-    fn claim(&self, now: Instant) -> f64 {
-        let most = weir_bucket::knobs::knob_ms("most", 4000.0);
-        (now - self.served_at).div_duration_f64(self.progress.clamp(most.div_f64(weir_bucket::knobs::knob("ratio", 16.0)), most))
+    /// The seconds of history for each second, if it went now.
+    fn pace(&self, now: Instant) -> f64 {
+        self.progress.div_duration_f64((now - self.served_at).max(Duration::from_nanos(1)))
     }
 }
 
 impl Default for Turns {
     fn default() -> Self {
         let (waiting, building) = Default::default();
-        Self { waiting, building, answers_sent: Fading::over(SENT_WITHIN) }
+        Self { waiting, building, answers_sent: Fading::over(SENT_WITHIN), goes_by_pace: false }
     }
 }
 
 impl Turns {
-    pub fn counts(&self) -> (usize, usize) {
-        (self.waiting.len(), self.building.len())
-    }
-
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
 
     /// A reader leaves the line by dropping the receiver.
-    pub fn join(&mut self, id: RawFd, served_at: Instant, progress: Duration) -> oneshot::Receiver<()> {
+    pub fn join(
+        &mut self,
+        id: RawFd,
+        served_at: Instant,
+        progress: Duration,
+    ) -> oneshot::Receiver<()> {
         let (sender, turn) = oneshot::channel();
         self.waiting.insert(id, Waiter { served_at, progress, turn: sender });
         turn
@@ -74,14 +78,21 @@ impl Turns {
     /// `in_line` answers wait for the window.
     pub fn give(&mut self, now: Instant, in_line: usize) {
         self.building.retain(|_, since| now - *since < BUILT_WITHIN);
-        let most = weir_bucket::knobs::knob("ahead", ANSWERS_AHEAD as f64) as usize + self.answers_sent.at(now) as usize;
+        let most = ANSWERS_AHEAD + self.answers_sent.at(now) as usize;
         while in_line + self.building.len() < most
-            && let Some((&id, _)) = self.waiting.iter().max_by(|a, b| a.1.claim(now).total_cmp(&b.1.claim(now)))
+            && let Some(id) = self.next(now)
         {
-            let Waiter { turn, .. } = self.waiting.remove(&id).expect("it has just been found");
+            let Waiter { turn, .. } = self.waiting.remove(&id).expect("it is waiting");
             if turn.send(()).is_ok() {
                 self.building.insert(id, now);
+                self.goes_by_pace = !self.goes_by_pace;
             }
         }
+    }
+
+    fn next(&self, now: Instant) -> Option<RawFd> {
+        let rank = |it: &Waiter| (if self.goes_by_pace { it.pace(now) } else { 0.0 }, it.served_at);
+        let ranks = self.waiting.iter().map(|(&id, it)| (rank(it), id));
+        ranks.min_by(|(a, _), (b, _)| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1))).map(|(_, id)| id)
     }
 }

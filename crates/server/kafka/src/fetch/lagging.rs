@@ -73,7 +73,11 @@ pub(super) fn judge<B: Backend>(
         fetcher.lag.update(|lag| lag.filter(|_| is_unready()));
         return Verdict::AtTheTail;
     }
-    let lag = kind_of_lag(call, parts, now).map(|kind| Lag { kind, served_at: now, progress: progress(parts) });
+    let lag = kind_of_lag(call, parts, now).map(|kind| Lag {
+        kind,
+        served_at: now,
+        progress: progress(parts),
+    });
     if fetcher.lag.replace(lag).is_none() && lag.is_some() {
         if !continues && turn(call).is_some_and(|mut turn| turn.try_recv().is_err()) {
             return Verdict::HasNoTurn;

@@ -19,7 +19,6 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use crate::knobs::*;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
@@ -68,7 +67,6 @@ impl Line {
 
     pub async fn turn(&self) -> Turn {
         let _first = self.order.lock().await;
-        let began = Instant::now();
         let (sender, mut turn) = oneshot::channel();
         self.link.shared().waiting.push_back(sender);
         loop {
@@ -77,7 +75,6 @@ impl Line {
             let (now, silent_at) = (Instant::now(), self.link.shared().window.silent_at());
             let look_at = silent_at.filter(|&at| at > now).unwrap_or(now + SILENCE);
             if let Ok(turn) = timeout_at(look_at, &mut turn).await {
-                see("d_wait_ms+", began.elapsed().as_secs_f64() * 1e3);
                 return turn.expect("a waiter is dropped only once it has given up");
             }
         }
@@ -201,8 +198,8 @@ impl Window {
     /// Whether one more GET does.
     fn fits_beside(&self, bytes: u64) -> bool {
         let best_rate = self.heard.map_or(0.0, |it| it.best_rate);
-        let window = best_rate * (knob_ms("dq", QUEUE_TIME.as_secs_f64() * 1e3) + self.round_trip).as_secs_f64();
-        bytes + CONNECTION_WINDOW <= ((knob("dfloor", (LEAST_WINDOW >> 10) as f64) as u64) << 10).max(window as u64)
+        let window = best_rate * (QUEUE_TIME + self.round_trip).as_secs_f64();
+        bytes + CONNECTION_WINDOW <= LEAST_WINDOW.max(window as u64)
     }
 
     fn resize(&mut self, get: &mut Get, bytes: u64) {
@@ -214,13 +211,6 @@ impl Window {
         let waited = now - get.asked_at;
         let quickest = *self.quickest.insert(self.quickest.map_or(waited, |it| it.min(waited)));
         self.round_trip = round_trip.min(quickest);
-        see("d_first_ms", waited.as_secs_f64() * 1e3);
-        see("d_gets+", 1.0);
-        see("d_mb+", body_bytes as f64 / 1e6);
-        see("d_arriving", self.arriving.of.len() as f64);
-        see("d_asked_kb", self.asked.bytes as f64 / 1e3);
-        see("d_lent_kb", self.lent as f64 / 1e3);
-        see("d_best", self.heard.map_or(0.0, |it| it.best_rate) / 1e6);
         if self.fits_beside(self.arriving.bytes) {
             let place = CONNECTION_WINDOW.min(get.bytes_to_come);
             self.loans.push(Reverse((now + waited.min(BUCKETS_SPREAD * quickest), place)));
@@ -244,10 +234,6 @@ impl Window {
     }
 
     fn end(&mut self, get: &Get) {
-        if let Some((since, _)) = self.arriving.of.get(&get.number) {
-            see("d_last_ms", since.elapsed().as_secs_f64() * 1e3);
-            see("d_whole_ms", get.asked_at.elapsed().as_secs_f64() * 1e3);
-        }
         self.asked.remove(get.number);
         self.arriving.remove(get.number);
     }

@@ -120,10 +120,10 @@ impl Service<Uri> for Connector {
         Box::pin(async move {
             let stream = connecting.await?;
             handshakes.note(began.elapsed());
-            if handshakes.quickest() < NEAR && crate::knobs::knob("dbuf", 64.0) > 0.0 {
+            if handshakes.quickest() < NEAR {
                 // Linux doubles it. If it is refused, the connection works as any other does.
                 let _ = SockRef::from(stream.inner())
-                    .set_recv_buffer_size(CONNECTION_WINDOW as usize / 2 * crate::knobs::knob("dbuf", 64.0) as usize / 64);
+                    .set_recv_buffer_size(CONNECTION_WINDOW as usize / 2);
             }
             Ok(stream)
         })
