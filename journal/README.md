@@ -173,6 +173,7 @@ The key decisions come first, and the others follow by subject. The entries on s
 - [Restarts that stock clients do not notice](restarts-that-clients-do-not-notice.md). A stopping leader stays for franz-go.
 - [One send window for uploads and lagging readers](one-send-window.md). It bounds their bytes in flight, in place of a rate that followed a sign of a full link.
 - [A move must pay for its pause](a-move-must-pay.md). One budget for the balancer, wariness after a verdict, and judging a leader by its commits.
+- [The delay that the window does not cause](the-windows-base-delay.md). The window measures it once a second, so noisy machines no longer starve replays.
 - [Telling a full broker from a sick one](full-or-sick.md). Replication goes first on a link, a hot partition's neighbours leave, and a broker that keeps stalling is named.
 - [Thin links](thin-links.md). Uploads give way to entries, and a host with a full link spreads its leads.
 - [Moving a partition between shards](moving-partitions.md). Seal first, then hand over.

@@ -1,5 +1,7 @@
 # One send window for uploads and lagging readers
 
+Its size and its turns have [changed since](the-windows-base-delay.md).
+
 ## The problem
 
 Two hundred replays raised the ack p99 from 76 ms to 40 s on nine machines. [Three cures](full-or-sick.md#replays-are-not-cured) had tried to notice a full link and then set a rate.
@@ -104,13 +106,3 @@ The next thing to try is a longer time than 10 ms for the consumers that were at
 
 `test_200_groups_replay_within_cold_memory_and_none_is_starved` with 128 MB took 20 to 23 s with both windows, and 8 to 9 s on 9356b53c, in six runs each. We have not found which window costs that.
 Its slowest replay had 0.27 to 0.41 of the mean, against 0.32 to 0.43, and the test demands 0.25. On a crowded machine each build failed it once. So that margin was thin before, and is thinner now.
-
-## What held the replays back
-
-**The questions,** written before the machines were started.
-
-4. On nine brokers, which of the two windows holds the replays to 669 MB/s, and what does each wait for?
-5. How do the replays' rate and the ack p99 depend there on the bytes that each window allows?
-
-Three brokers neither collapsed without a window nor starved with one, so only the whole run can say.
-A trial build reads its constants from a file while it runs, so that one run tries several for ten seconds each.

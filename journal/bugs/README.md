@@ -10,6 +10,7 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [Compaction stood still through rolling restarts over a slow bucket](rounds-that-waited-twice.md).
 - [Compaction came too soon for Kafka Streams and MirrorMaker](compaction-that-came-too-soon.md).
 - [Replays stalled acknowledgements](replays-that-stalled-acknowledgements.md).
+- [The send window starved readers on noisy machines, and distant ones](a-window-that-fell-to-its-floor.md).
 - [Consumers at the tail fell behind on links that had room](a-tail-that-was-held-below-its-rate.md).
 - [A full way to the followers held back consumers and uploads](a-full-way-to-the-followers.md).
 - [Six readers made the leads go round](readers-that-moved-leads.md).
