@@ -76,7 +76,7 @@ pub(super) fn judge<B: Backend>(
     let lag = kind_of_lag(call, parts, now).map(|kind| Lag {
         kind,
         served_at: now,
-        progress: progress(parts),
+        progress: progress(parts, fetcher.lag.get()),
     });
     if fetcher.lag.replace(lag).is_none() && lag.is_some() {
         if !continues && turn(call).is_some_and(|mut turn| turn.try_recv().is_err()) {
@@ -109,14 +109,17 @@ fn kind_of_lag<B: Backend>(call: &Call<B>, parts: &[Part], now: Instant) -> Opti
     })
 }
 
-/// Of the partition that has most bytes in the answer.
-fn progress(parts: &[Part]) -> Duration {
+/// Of the partition that has most bytes in the answer. It only doubles from one answer to the next, since a busy
+/// partition is left out of those for which its records are not ready.
+fn progress(parts: &[Part], before: Option<Lag>) -> Duration {
     let span = |records: &[Bytes]| {
         let (first, last) = (batches(records.first()?).next()?, batches(records.last()?).last()?);
         Some(last.max_timestamp().0.abs_diff(first.first_timestamp().0))
     };
     let busiest = served(parts).max_by_key(|it| it.records.iter().map(Bytes::len).sum::<usize>());
-    Duration::from_millis(busiest.and_then(|it| span(&it.records)).unwrap_or_default())
+    let millis = busiest.and_then(|it| span(&it.records)).unwrap_or_default();
+    let most = before.map_or(Duration::MAX, |it| it.progress.saturating_mul(2));
+    Duration::from_millis(millis.max(1)).min(most)
 }
 
 /// A time in the future says as little for a record's freshness as one in the past.

@@ -23,7 +23,7 @@ struct Window(Mutex<Seen>);
 struct Seen {
     is_full: bool,
     waiting: Vec<(Lag, oneshot::Sender<()>)>,
-    held: Vec<LagKind>,
+    held: Vec<Lag>,
 }
 
 impl SendWindow for Window {
@@ -39,7 +39,7 @@ impl SendWindow for Window {
 
     fn hold(&self, lag: Lag, bytes: usize) {
         assert!(bytes > SIZE);
-        self.0.lock().unwrap().held.push(lag.kind);
+        self.0.lock().unwrap().held.push(lag);
     }
 }
 
@@ -76,7 +76,22 @@ async fn only_old_records_go_through_the_window_and_not_those_of_a_reader_that_k
     }
     read(&fake, &mut client, FOUND.end.0 as i64, 900).await;
     let expected = [LagKind::Replays, LagKind::StartedLate, LagKind::FellBehind];
-    assert_eq!(window.0.lock().unwrap().held, expected);
+    assert_eq!(Vec::from_iter(window.0.lock().unwrap().held.iter().map(|it| it.kind)), expected);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn one_answer_without_its_busy_partition_does_not_make_a_reader_seem_quick() {
+    let fake = Fake::by_hand();
+    let (mut client, window) = connect(&fake);
+    for span_s in [3, 100, 2] {
+        let [first, last] = [500, 500 - span_s].map(|age_s| Timestamp(WALL.0 - age_s * 1000));
+        let batch = BatchBuilder::default().record(first, &[0; SIZE]).record(last, &[]).build();
+        client.send(&fetch(&[(0, 60)]), 12).await;
+        fake.answer(Reply::Fetched(vec![tail(&[batch.bytes().clone()])])).await;
+        let _: FetchResponse = client.receive().await;
+    }
+    let held = &window.0.lock().unwrap().held;
+    assert_eq!(Vec::from_iter(held.iter().map(|it| it.progress.as_secs())), [3, 6, 2]);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
