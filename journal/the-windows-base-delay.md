@@ -66,7 +66,7 @@ These two runs had the same machines. The ack p99 is the median generator's in t
 - **Counting every byte for the link's delay and 20 ms at most** needed no rule for distant readers, and passed the thin links. But in the model ten slow readers then left a near one 2 of 100 MB/s, since their bytes counted for longer than they earned.
 - **Shrinking to the floor** for a measurement reopened the window with a burst. In the model that made 43 ms of queue at a base delay of 40, against 26 ms after shrinking to half.
 - **Measuring distant readers too** let them speed up 2.3 times in a round trip, before any probe had seen the queue. They are left out.
-- **Leaving each path to TCP** removed the bound on what one socket has on its way. Where a link sends probes first, nothing then bounds the far flights, and a thin link stalled in one run of two. The bound is back.
+- **Leaving each path to TCP** removed the bound on what one socket has on its way. Where a link sends probes first, nothing then bounds the far flights, which is probably why a thin link stalled in one run of two. The bound is back.
 - **A rate over a fixed time** was only reasoned against. A window that is acknowledged all at once would earn a wider one without end, wherever a round lasts longer than that time.
 - **Equal turns** cannot give equal paces, since the busiest topic is about 2.8 times the mean. The slowest group had 0.3 to 0.4 of the mean pace.
 - **Turns by pace alone,** with weights of up to 16 and 64, gave it 0.45 and 0.55. But a reader of a quiet topic would then have waited for 64 rounds, and producers choose the records' times. Alternating needs no weights, and costs nobody over half.
