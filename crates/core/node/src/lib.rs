@@ -66,3 +66,4 @@ pub use weir_raft::{Lane, Timing, TransferReason};
 pub use weir_shard::{
     Appended, Excuses, RETRY_WINDOW, Records, Refusal, RefusedBatch, SealRules, Slices, precedes,
 };
+pub use weir_machine::interface::fetch_pace::trial;
