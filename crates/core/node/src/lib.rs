@@ -66,4 +66,3 @@ pub use weir_raft::{Lane, Timing, TransferReason};
 pub use weir_shard::{
     Appended, Excuses, RETRY_WINDOW, Records, Refusal, RefusedBatch, SealRules, Slices, precedes,
 };
-pub use weir_machine::interface::fetch_pace::trial;

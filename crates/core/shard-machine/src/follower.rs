@@ -74,10 +74,6 @@ impl ShardFollower {
         let quiet = query.subscription().into_iter().flat_map(|it| &it.added);
         let partitions = query.partitions().chain(quiet.map(|it| it.wanted.partition));
         partitions.for_each(|partition| self.tail.note_fetch(now, partition));
-        if weir_machine::interface::fetch_pace::trial().unconfirmed > 0 {
-            self.reads.arrive(now, ticket, query);
-            return self.reads.confirmed(now, ticket);
-        }
         let to_spare =
             (self.reads.arrive(now, ticket, query) - now).saturating_sub(2 * self.round_took);
         self.ask_at = self.ask_at.min(now + to_spare.min(WAIT_FOR_OTHERS));

@@ -32,10 +32,6 @@ impl FetchPace {
             return now;
         }
         let own = FxBuildHasher.hash_one(partitions.min()) as u32 % self.ticks;
-        let own = match trial().phases {
-            0 => own,
-            n => own % n * (self.ticks / n),
-        };
         next_multiple(now, self.period(), self.tick * own)
     }
 }
@@ -97,22 +93,4 @@ mod tests {
         let ends = moments().map(|since| end_of_wait(since, Duration::from_millis(500)));
         assert!(ends.collect::<BTreeSet<_>>().len() <= 17);
     }
-}
-
-pub struct Trial {
-    pub phases: u32,
-    pub ticks: u32,
-    pub unconfirmed: u32,
-    pub nap: u32,
-}
-
-pub fn trial() -> &'static Trial {
-    static TRIAL: std::sync::OnceLock<Trial> = std::sync::OnceLock::new();
-    let of = |name| std::env::var(name).map_or(0, |it: String| it.parse().unwrap());
-    TRIAL.get_or_init(|| Trial {
-        phases: of("PHASES"),
-        ticks: of("TICKS"),
-        unconfirmed: of("UNCONFIRMED"),
-        nap: of("NAP"),
-    })
 }

@@ -108,12 +108,6 @@ impl PollCoalescing {
         }
         if is_busy {
             let until = next.looks_at.map_or(woke_at + self.nap, |at| clock.instant(at));
-            let until = match weir_node::trial().nap {
-                nap @ 1.. if self.among_producers.is_none() => {
-                    woke_at + Duration::from_micros(nap.into())
-                }
-                _ => until,
-            };
             let looks_between = self.among_producers.is_some()
                 && next.looks_at.is_some()
                 && LATENESS.get().allows_looks_between_ticks(SLEEP_SHARE.get().share);

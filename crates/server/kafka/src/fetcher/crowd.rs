@@ -78,10 +78,7 @@ impl Crowd {
         let load = consumers + partitions / PARTITIONS_FOR_A_CONSUMER;
         let ticks = rounded(load, CONSUMERS_FOR_A_TICK).min(TICKS);
         let stretched = rounded(consumers, CONSUMERS_FOR_A_FURTHER_TICK).min(TICKS * LONGEST);
-        let mut pace = FetchPace { tick: self.tick, ticks: ticks.max(stretched) as u32 };
-        if weir_node::trial().ticks > 0 {
-            pace.ticks = weir_node::trial().ticks;
-        }
+        let pace = FetchPace { tick: self.tick, ticks: ticks.max(stretched) as u32 };
         (pace, is_busy.then(|| InCrowd { crowd: self, user }))
     }
 
