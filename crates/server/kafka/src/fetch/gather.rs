@@ -136,7 +136,7 @@ async fn first_round<B: Backend>(
             reply = ask_with_subscriptions(call, asked) => match reply {
                 Some((answers, with_news)) => {
                     positions.quiet.answered();
-                    places.extend(with_news);
+                    places.extend(with_news.into_iter().map(|tag| positions.quiet.place_of(tag)));
                     return (round, places, answers);
                 }
                 None => positions.quiet.reset(positions.all),
@@ -147,7 +147,7 @@ async fn first_round<B: Backend>(
     }
 }
 
-/// Also returns the places of the quiet positions that have news. `None` if a subscription has lapsed.
+/// Also returns the tags of the quiet positions that have news. `None` if a subscription has lapsed.
 async fn ask_with_subscriptions<B: Backend>(
     call: &Call<'_, B>,
     asked: Fetch,

@@ -35,6 +35,8 @@ pub struct Position {
     pub moves: (u8, u8),
     /// Which of its session's subscriptions has it, if it is quiet.
     pub subscription: Option<u16>,
+    /// What that calls it.
+    pub tag: u32,
 }
 
 impl Position {
@@ -51,6 +53,7 @@ impl Position {
             quiet_fetches: 0,
             moves: (0, 0),
             subscription: None,
+            tag: 0,
         }
     }
 

@@ -4,9 +4,13 @@
 //! and moves to their end, which is the partition's. It leaves as soon as the client hears or does anything else, or once it
 //! would be located differently. It is then located anew, since it has missed the catalog's lesser changes, such as the
 //! archiving of a hole.
+//!
+//! Java's consumer forgets each partition whose records it has yet to hand out, and adds it again afterwards. That moves
+//! the other positions, so the shards know a quiet one by a *tag*, and not by its place.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
+use slab::Slab;
 use weir_node::{QuietPartition, Subscription, View, WORK_IN_A_TURN};
 use weir_types::{Offset, PartitionId};
 
@@ -18,13 +22,18 @@ const QUIET_AFTER_FETCHES: u8 = 6;
 /// To name a partition costs less than to move it in a subscription, if most fetches have news of it.
 const BUSY_AFTER_FETCHES: u8 = 6;
 
+/// What `places` takes for a partition, just after it has grown.
+const TAG_BYTES: usize = 32;
+
 #[derive(Default)]
 pub struct Quiet {
     /// The places of the positions that are in no subscription. They are in order during a fetch.
     active: Vec<usize>,
-    /// Each with how many partitions it has. A shard looks at one in a single step, so it may have several.
-    subscriptions: Vec<(Subscription, usize)>,
-    /// The places of those in them that have moved since the shards last heard.
+    /// A shard looks at one in a single step, so it may have several.
+    subscriptions: Vec<AtShard>,
+    /// The places of the positions in those, by their tags.
+    places: Slab<usize>,
+    /// The tags of those that have moved since the shards last heard.
     moved: Vec<usize>,
     /// Counts the fetches, wrapping.
     fetch: u8,
@@ -33,7 +42,15 @@ pub struct Quiet {
     /// Where the subscriptions are counted, and against whom. `None` without a session.
     account: Option<(Room, String)>,
     /// Enough for all the positions to be in them. The shards hold it too, so those of before a reset still count.
-    charge: Option<Arc<Charge>>,
+    charge: Option<Arc<Mutex<Charge>>>,
+    charged_bytes: usize,
+}
+
+struct AtShard {
+    subscription: Subscription,
+    partitions: usize,
+    /// The most that it has ever had, since the shard's tables do not shrink.
+    most: usize,
 }
 
 impl Quiet {
@@ -51,13 +68,29 @@ impl Quiet {
         *self = Self { active: (0..all.len()).collect(), account, ..Self::default() };
     }
 
+    /// Some positions have been added or removed, and all of those were active.
+    pub fn rearrange(&mut self, all: &[Position]) {
+        self.active.clear();
+        for (place, position) in all.iter().enumerate() {
+            match position.subscription {
+                Some(_) => self.places[position.tag as usize] = place,
+                None => self.active.push(place),
+            }
+        }
+    }
+
+    /// Of a quiet position that a shard has news of.
+    pub fn place_of(&self, tag: usize) -> usize {
+        self.places[tag]
+    }
+
     pub fn active(&self) -> &[usize] {
         &self.active
     }
 
     /// `None` if all are active.
     pub fn sum_of_offsets(&self) -> Option<Offset> {
-        self.subscriptions.iter().any(|it| it.1 > 0).then_some(Offset(self.sum_of_offsets))
+        (!self.places.is_empty()).then_some(Offset(self.sum_of_offsets))
     }
 
     /// The client has named the position.
@@ -75,7 +108,7 @@ impl Quiet {
             position.moves = (in_a_row, self.fetch);
             self.sum_of_offsets =
                 self.sum_of_offsets.wrapping_add(wanted.offset.abs_diff(was.offset));
-            self.moved.push(place);
+            self.moved.push(position.tag as usize);
         } else {
             self.activate(place, position);
         }
@@ -94,10 +127,11 @@ impl Quiet {
 
     fn take_back(&mut self, place: usize, position: &mut Position, was: (PartitionId, Offset)) {
         let number = position.subscription.take().expect("it is quiet");
-        let (subscription, count) = &mut self.subscriptions[usize::from(number)];
+        let AtShard { subscription, partitions, .. } = &mut self.subscriptions[usize::from(number)];
         debug_assert!(subscription.added.is_empty(), "the shard has answered, or all were reset");
         subscription.removed.push(was.0);
-        (*count, position.quiet_fetches) = (*count - 1, 0);
+        (*partitions, position.quiet_fetches) = (*partitions - 1, 0);
+        self.places.remove(position.tag as usize);
         self.sum_of_offsets = self.sum_of_offsets.wrapping_sub(was.1.0);
         self.active.push(place);
     }
@@ -114,7 +148,7 @@ impl Quiet {
         locate(all);
         for (place, number, was) in before {
             let (position, shard) =
-                (&mut all[place], self.subscriptions[usize::from(number)].0.shard);
+                (&mut all[place], self.subscriptions[usize::from(number)].subscription.shard);
             let is_the_same = position.is_settled && position.located == Ok(was);
             if !is_the_same || view.catalog.shard_of(was.0) != Some(shard) {
                 self.take_back(place, position, was);
@@ -125,12 +159,11 @@ impl Quiet {
     /// Before a fetch: leaves those with their shards that have long had no news, and tells them which have moved.
     pub fn subscribe(&mut self, view: &View, all: &mut [Position]) {
         self.fetch = self.fetch.wrapping_add(1);
-        for place in self.moved.drain(..) {
-            // It may have been taken back since.
-            if let Some(number) = all[place].subscription {
-                let quiet = at_its_end(place, &all[place]).expect("it has been moved there");
-                self.subscriptions[usize::from(number)].0.added.push(quiet);
-            }
+        // Some may have been taken back since. No tag is given out again before the end of this.
+        for &place in self.moved.drain(..).filter_map(|tag| self.places.get(tag)) {
+            let number = all[place].subscription.expect("it has a tag");
+            let quiet = at_its_end(&all[place]).expect("it has been moved there");
+            self.subscriptions[usize::from(number)].subscription.added.push(quiet);
         }
         self.active.sort_unstable();
         let is_quiet = |position: &Position| position.quiet_fetches >= QUIET_AFTER_FETCHES;
@@ -146,52 +179,65 @@ impl Quiet {
         self.active = active;
     }
 
-    fn has_room(&mut self, view: &View, partitions: usize) -> bool {
-        if let (None, Some((room, user))) = (&self.charge, &self.account) {
-            let subscriptions =
-                partitions.min(view.catalog.shards().len()) + partitions / WORK_IN_A_TURN;
-            let bytes =
-                subscriptions * Subscription::BYTES + partitions * Subscription::PARTITION_BYTES;
-            let mut charge = room.charge(user.clone());
-            self.charge = charge.resize(bytes).then(|| Arc::new(charge));
+    fn has_room(&mut self, view: &View, positions: usize) -> bool {
+        let Some((room, user)) = &self.account else { return false };
+        let partitions = positions.max(self.subscriptions.iter().map(|it| it.most).sum());
+        let subscriptions = positions.min(view.catalog.shards().len()) + positions / WORK_IN_A_TURN;
+        let bytes = subscriptions.max(self.subscriptions.len()) * Subscription::BYTES
+            + partitions * (Subscription::PARTITION_BYTES + TAG_BYTES);
+        if bytes > self.charged_bytes {
+            let charge =
+                self.charge.get_or_insert_with(|| Arc::new(room.charge(user.clone()).into()));
+            if charge.lock().expect("nothing panics while it is locked").resize(bytes) {
+                self.charged_bytes = bytes;
+            }
         }
-        self.charge.is_some()
+        bytes <= self.charged_bytes
     }
 
     fn leave(&mut self, view: &View, place: usize, position: &mut Position) -> Option<()> {
-        let quiet @ QuietPartition { wanted, .. } = at_its_end(place, position)?;
+        position.tag = self.places.vacant_key().try_into().ok()?;
+        let quiet @ QuietPartition { wanted, .. } = at_its_end(position)?;
         let shard = view.catalog.shard_of(wanted.partition)?;
-        let has_room = |it: &(Subscription, usize)| it.0.shard == shard && it.1 < WORK_IN_A_TURN;
+        let has_room =
+            |it: &AtShard| it.subscription.shard == shard && it.partitions < WORK_IN_A_TURN;
         let number = self.subscriptions.iter().position(has_room).unwrap_or_else(|| {
             let charge = self.charge.clone().map(|it| it as _);
-            self.subscriptions.push((Subscription { charge, ..Subscription::new(shard) }, 0));
+            let subscription = Subscription { charge, ..Subscription::new(shard) };
+            self.subscriptions.push(AtShard { subscription, partitions: 0, most: 0 });
             self.subscriptions.len() - 1
         });
         position.subscription = Some(number.try_into().ok()?);
-        let (subscription, count) = &mut self.subscriptions[number];
+        self.places.insert(place);
+        let AtShard { subscription, partitions, most } = &mut self.subscriptions[number];
         subscription.added.push(quiet);
-        *count += 1;
+        *partitions += 1;
+        *most = (*most).max(*partitions);
         self.sum_of_offsets = self.sum_of_offsets.wrapping_add(wanted.offset.0);
         Some(())
     }
 
     pub fn to_ask(&self) -> Vec<Subscription> {
-        self.subscriptions.iter().filter(|it| is_sent(it)).map(|it| it.0.clone()).collect()
+        let sent = self.subscriptions.iter().filter(|it| it.is_sent());
+        sent.map(|it| it.subscription.clone()).collect()
     }
 
     /// The shards have answered for all of [`Self::to_ask`].
     pub fn answered(&mut self) {
-        self.subscriptions.iter_mut().filter(|it| is_sent(it)).for_each(|it| it.0.advance());
+        let sent = self.subscriptions.iter_mut().filter(|it| it.is_sent());
+        sent.for_each(|it| it.subscription.advance());
     }
 }
 
-fn at_its_end(place: usize, position: &Position) -> Option<QuietPartition> {
+impl AtShard {
+    fn is_sent(&self) -> bool {
+        self.partitions > 0 || !self.subscription.removed.is_empty()
+    }
+}
+
+fn at_its_end(position: &Position) -> Option<QuietPartition> {
     let (wanted, [start, stable, end]) = (position.to_ask()?, position.told?);
     // The last stable offset can move without a batch, but only while a transaction is open.
     let may_stay = position.is_settled && [stable, end] == [wanted.offset; 2];
-    may_stay.then_some(QuietPartition { wanted, start, place })
-}
-
-fn is_sent((subscription, count): &(Subscription, usize)) -> bool {
-    *count > 0 || !subscription.removed.is_empty()
+    may_stay.then_some(QuietPartition { wanted, start, place: position.tag as usize })
 }

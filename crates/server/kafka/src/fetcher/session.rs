@@ -8,7 +8,6 @@
 //! stays settled through any other change of the catalog.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 
 use rustc_hash::FxHasher;
@@ -20,7 +19,7 @@ use super::room::{Charge, Room};
 use super::{FetchRequest, Part, Position, Positions, Quiet, Served};
 use crate::codec::MAX_ELEMENTS;
 use crate::codes::Code;
-use crate::names::digest;
+use crate::names::{TopicKey, digest};
 
 /// What a session takes for a partition, besides its topic's name.
 const PARTITION_BYTES: usize = 136;
@@ -150,18 +149,38 @@ impl Session {
             return Some(self);
         }
 
-        let forgotten: BTreeSet<_> =
-            request.forgotten.iter().map(|&(topic, index)| (request.key(topic), index)).collect();
-        self.followed.append(&mut added);
-        self.followed.retain(|it| !forgotten.contains(&(it.topic.clone(), it.wanted.index)));
-        self.followed.sort_by(|a, b| a.key().cmp(&b.key()));
-        self.followed.dedup_by(|a, b| a.key() == b.key());
+        let forgotten = request.forgotten.iter().map(|&(topic, index)| (request.key(topic), index));
+        self.add(added);
+        self.forget(forgotten);
         self.followed.shrink_to_fit();
         self.numbers = self.followed.iter().map(|it| (it.digest, it.wanted.index)).collect();
-        self.quiet.reset(&mut self.followed);
+        self.quiet.rearrange(&self.followed);
 
         let bytes = self.followed.iter().map(|it| it.topic.bytes() + PARTITION_BYTES).sum();
         (self.followed.len() <= MAX_ELEMENTS && self.charge.resize(bytes)).then_some(self)
+    }
+
+    /// Of two with one key the older stays, so no quiet one goes.
+    fn add(&mut self, mut added: Vec<Position>) {
+        if !added.is_empty() {
+            self.followed.reserve_exact(added.len());
+            self.followed.append(&mut added);
+            self.followed.sort_by(|a, b| a.key().cmp(&b.key()));
+            self.followed.dedup_by(|a, b| a.key() == b.key());
+        }
+    }
+
+    fn forget(&mut self, partitions: impl Iterator<Item = (TopicKey, i32)>) {
+        let mut is_kept = vec![true; self.followed.len()];
+        for (topic, index) in partitions {
+            let key = (topic.digest(), index, &topic);
+            if let Ok(place) = self.followed.binary_search_by(|it| it.key().cmp(&key)) {
+                self.quiet.activate(place, &mut self.followed[place]);
+                is_kept[place] = false;
+            }
+        }
+        let mut is_kept = is_kept.into_iter();
+        self.followed.retain(|_| is_kept.next().expect("one for each position"));
     }
 
     #[inline]

@@ -146,7 +146,7 @@ async fn a_session_with_quiet_partitions_tells_its_client_what_full_fetches_do()
                 17 => drop(shards.subscriptions.pop()),
                 18 => fake.move_leaders(Some(BrokerId(0)), Term(TERM.0 + epoch as u64)),
                 19 => fake.create(&format!("other-{epoch}"), &[]),
-                20 if index > 0 && epoch > 0 => {
+                20..23 if offsets.len() > 1 && epoch > 0 => {
                     forgotten.extend(offsets.remove(&index).map(|_| index))
                 }
                 _ => {}
@@ -197,6 +197,32 @@ async fn a_quiet_partition_stays_with_its_shard_until_it_is_busy_or_its_reader_i
             assert_eq!(shards.last.partitions.is_empty(), nth < unnamed_fetches);
             assert_eq!(shards.last.keeps_up, nth == 0 || records_a_fetch == 1);
         }
+    }
+}
+
+/// Java's consumer does this with each partition whose records it has yet to hand out.
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_partition_that_is_forgotten_and_added_again_leaves_the_others_with_their_shards() {
+    let fake = Fake::new();
+    let (mut shards, mut client) = (Shards::behind(&fake), Client::of(&fake));
+    shards.epoch = -1;
+    let id = shards.quiet_session(&mut client).await.session_id;
+    let first = ForgottenTopic::default().with_topic(name("scans")).with_partitions(vec![0]);
+    for nth in 0..12 {
+        let (epoch, adds, other) = (10 + nth, nth % 2 == 1, |nth| 1 + nth % 3);
+        let (busy, end) = (other(nth), &mut shards.bounds[other(nth) as usize].1);
+        *end += 1;
+        let mut news = vec![(busy, 0, *end as i64, batch_at(*end - 1, 1))];
+        let moved = |it: i32| (it, shards.bounds[it as usize].1 as i64);
+        let mut named = Vec::from_iter((nth > 0).then(|| moved(other(nth - 1))));
+        if adds {
+            named.push((0, 90));
+            news.insert(0, (0, 0, 90, Default::default()));
+        }
+        let forgotten = Vec::from_iter((!adds).then(|| first.clone()));
+        let request = in_session(id, epoch, &named).with_forgotten_topics_data(forgotten);
+        assert_eq!(said(&shards.call(&mut client, &request).await), news);
+        assert_eq!(shards.last.partitions.len(), usize::from(adds), "fetch {nth}");
     }
 }
 
