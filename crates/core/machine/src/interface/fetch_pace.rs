@@ -1,8 +1,8 @@
 //! When a fetch that would get only a few records is answered: on its *fetch tick*.
 //!
-//! The Kafka layer chooses each fetch's pace, by how many consumers the broker has. A pace has only a few
-//! ticks, so that many fetches share each wake-up. Readers of the same partitions have the same fetch
-//! tick, and so ask for the same bytes at the same moment.
+//! The Kafka layer chooses each fetch's pace, by how many consumers the broker has. Fetches are answered on
+//! as few of a pace's ticks as will do, so that many share each wake-up and each confirmation of a leader. Readers of
+//! the same partitions have the same fetch tick, and so ask for the same bytes at the same moment.
 //!
 //! Invariant: no fetch is further than one pace from its next fetch tick.
 
@@ -19,6 +19,8 @@ const LONGEST_IDLE_TICK: Duration = Duration::from_millis(64);
 pub struct FetchPace {
     pub tick: Duration,
     pub ticks: u32,
+    /// Over how many of those the fetches are spread. None counts as one.
+    pub ticks_in_use: u32,
 }
 
 impl FetchPace {
@@ -31,8 +33,9 @@ impl FetchPace {
         if self.ticks == 0 {
             return now;
         }
-        let own = FxBuildHasher.hash_one(partitions.min()) as u32 % self.ticks;
-        next_multiple(now, self.period(), self.tick * own)
+        let in_use = self.ticks_in_use.clamp(1, self.ticks);
+        let own = FxBuildHasher.hash_one(partitions.min()) as u32 % in_use;
+        next_multiple(now, self.period(), self.tick * (own * self.ticks / in_use))
     }
 }
 
@@ -69,12 +72,12 @@ mod tests {
     }
 
     #[test]
-    fn a_fetch_tick_is_within_one_pace_and_topics_are_spread_over_the_ticks() {
-        let pace = FetchPace { tick: Duration::from_millis(2), ticks: 4 };
-        for now in moments() {
+    fn a_fetch_tick_is_within_one_pace_and_topics_are_spread_over_the_ticks_in_use() {
+        for (now, ticks_in_use) in moments().zip((0..=5).cycle()) {
+            let pace = FetchPace { tick: Duration::from_millis(2), ticks: 4, ticks_in_use };
             let fetch_ticks: BTreeSet<_> =
                 (0..40).map(|topic| pace.next_tick(now, of_topic(topic))).collect();
-            assert_eq!(fetch_ticks.len(), 4);
+            assert_eq!(fetch_ticks.len() as u32, ticks_in_use.clamp(1, 4));
             assert!(fetch_ticks.iter().all(|&at| now < at && at <= now + pace.period()));
             for none in
                 [FetchPace { ticks: 0, ..pace }, FetchPace { ticks: 4, ..Default::default() }]

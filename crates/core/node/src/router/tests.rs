@@ -152,7 +152,7 @@ fn records_on_one_shard_end_the_wait_on_the_other() {
 fn a_busy_consumers_split_fetch_ends_at_its_tick_and_waits_on_only_if_no_shard_had_records() {
     for had in [[0, 2], [0, 0]] {
         let mut stage = Stage::new();
-        let pace = FetchPace { tick: Duration::from_millis(2), ticks: 4 };
+        let pace = FetchPace { tick: Duration::from_millis(2), ticks: 4, ticks_in_use: 4 };
         let fetch =
             Fetch { pace, keeps_up: true, expects_records: true, ..stage.of_two(1, 1 << 20) };
         stage.router.route(NOW, &stage.catalog, Request::Fetch(fetch), "fetch");

@@ -232,7 +232,7 @@ mod tests {
                 min_bytes: 1,
                 max_bytes: 1 << 20,
                 max_wait: ms(300),
-                pace: FetchPace { tick: ms(2), ticks },
+                pace: FetchPace { tick: ms(2), ticks, ticks_in_use: 1 },
                 keeps_up: true,
                 expects_records: true,
                 is_at_its_limit: false,

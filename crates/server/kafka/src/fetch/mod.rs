@@ -83,7 +83,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     drop(view);
     let (crowd, fetcher) = (&call.wire.config.crowd, &call.client.fetcher);
     let (pace, in_crowd) =
-        crowd.join(call.client.account().key, positions.all.len(), fetcher.is_busy.get());
+        crowd.join(began, call.client.account().key, positions.all.len(), fetcher.is_busy.get());
     if !fetcher.is_at_its_limit.get() {
         policy.limits.pace = pace;
     }

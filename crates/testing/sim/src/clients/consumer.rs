@@ -203,7 +203,11 @@ impl Reader {
             min_bytes: dice.pick(&[0, 1, 1, 3000]),
             max_bytes: dice.pick(&[1, 5000, 1 << 20, 1 << 20]),
             max_wait: if world.is_closing.get() { Duration::ZERO } else { dice.millis(0..=300) },
-            pace: FetchPace { tick: dice.millis(0..=2), ticks: dice.pick(&[0, 4, 4, 16]) },
+            pace: FetchPace {
+                tick: dice.millis(0..=2),
+                ticks: dice.pick(&[0, 4, 4, 16]),
+                ticks_in_use: 16,
+            },
             keeps_up: dice.pick(&[false, true]),
             expects_records: dice.pick(&[false, true]),
             may_follow: self.may_follow,
