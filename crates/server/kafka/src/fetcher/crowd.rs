@@ -4,9 +4,9 @@
 //! a broker's processors. A few cost little, and are answered at once. By Little's law, fetches come at the
 //! rate of those that wait divided by their pace. So a pace in proportion to their number bounds that rate.
 //!
-//! Each tick on which fetches are answered costs wake-ups, and a round to confirm each shard's leader. So a few dozen
-//! fetches are all answered on one tick of their pace (journal/one-tick-for-a-brokers-fetches.md). None of them
-//! waits just after it, and so the crowd is measured by the most that have lately waited together.
+//! Each tick on which fetches are answered costs wake-ups, and a round to confirm each shard's leader. So fetches use
+//! only as many ticks of their pace as they fill (journal/one-tick-for-a-brokers-fetches.md). Just after such a tick
+//! few of them wait, and so the crowd is measured by the most that have lately waited together.
 //!
 //! Each user has an equal share of the rate, so a user with few consumers is not paced for another's many.
 //!
@@ -25,9 +25,10 @@ const TICKS: usize = 4;
 const LONGEST: usize = 4;
 /// Up to the configured pace. With the default, that is 4,000 fetches a second.
 const CONSUMERS_FOR_A_TICK: usize = 8;
-/// Beyond it, that is 25,000 a second, which take about half a core. More than these on one tick would keep the shards
-/// from their produces for too long.
-const CONSUMERS_THAT_FILL_A_TICK: usize = 50;
+/// Beyond it. That is 25,000 a second, which take about half a core.
+const CONSUMERS_FOR_A_FURTHER_TICK: usize = 50;
+/// The last of a tick's fetches waits for the others' answers to be written. For so many, that takes about a tick.
+const FETCHES_ON_ONE_TICK: usize = 20;
 /// To look at so many partitions costs as much as one more fetch.
 const PARTITIONS_FOR_A_CONSUMER: usize = 32;
 
@@ -105,9 +106,11 @@ impl Crowd {
         let share = |all: Count, own: Count| all.lately().min(own.lately() * users);
         let load = share(all.load, own.load) + if is_busy { 0 } else { width };
         let ticks = rounded(load, CONSUMERS_FOR_A_TICK).min(TICKS);
-        let stretched = rounded(share(all.consumers, own.consumers), CONSUMERS_THAT_FILL_A_TICK);
+        let stretched = rounded(share(all.consumers, own.consumers), CONSUMERS_FOR_A_FURTHER_TICK);
         let ticks = ticks.max(stretched.min(TICKS * LONGEST));
-        let in_use = rounded(all.load.lately(), CONSUMERS_THAT_FILL_A_TICK).max(1).min(ticks);
+        let in_use = rounded(all.consumers.lately(), FETCHES_ON_ONE_TICK)
+            .max(rounded(all.load.lately(), CONSUMERS_FOR_A_FURTHER_TICK))
+            .clamp(1, ticks.max(1));
         let pace = FetchPace { tick: self.tick, ticks: ticks as u32, ticks_in_use: in_use as u32 };
         (pace, is_busy.then(|| InCrowd { crowd: self, user, load: 1 + width }))
     }
@@ -226,7 +229,7 @@ mod tests {
     #[test]
     fn consumers_that_are_answered_together_keep_one_pace_on_as_few_ticks_as_they_fill() {
         for (consumers, partitions, ticks, ticks_in_use) in
-            [(12, 1, 2, 1), (21, 63, 4, 1), (100, 1, 4, 2), (9, 1500, 4, 4), (400, 1, 8, 8)]
+            [(12, 1, 2, 1), (21, 63, 4, 1), (40, 1, 4, 2), (9, 1500, 4, 4), (400, 1, 8, 8)]
         {
             let (crowd, mut now) = (Crowd::new(PACE), Instant::now());
             let pace = FetchPace { tick: PACE / 4, ticks, ticks_in_use };
