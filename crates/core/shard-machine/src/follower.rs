@@ -21,8 +21,6 @@ use crate::reads::Reads;
 use crate::reads::query::{ReplicaTail, Source};
 use crate::turn::Turn;
 
-/// A fetch whose tick is far enough off lets others share its request to the leader.
-const WAIT_FOR_OTHERS: Duration = Duration::from_millis(2);
 /// As long as it takes to give up on a leader. Sending readers away costs some of them seconds, so
 /// it is not worth doing for less.
 const WAIT_FOR_THE_LEADER: Duration = Duration::from_millis(500);
@@ -74,9 +72,10 @@ impl ShardFollower {
         let quiet = query.subscription().into_iter().flat_map(|it| &it.added);
         let partitions = query.partitions().chain(quiet.map(|it| it.wanted.partition));
         partitions.for_each(|partition| self.tail.note_fetch(now, partition));
+        // The leader is asked just in time for the fetch's tick, so that all who come until then share the request.
         let to_spare =
             (self.reads.arrive(now, ticket, query) - now).saturating_sub(2 * self.round_took);
-        self.ask_at = self.ask_at.min(now + to_spare.min(WAIT_FOR_OTHERS));
+        self.ask_at = self.ask_at.min(now + to_spare);
         self.unasked.push(ticket);
     }
 
