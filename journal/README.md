@@ -184,6 +184,7 @@ The key decisions come first, and the others follow by subject. The entries on s
 - [A leader near a full thread](a-leader-near-a-full-thread.md). A regression that no commit made, earlier spreading, and looks between ticks.
 - [Subscriptions that stand, and three trials that gained nothing](standing-subscriptions.md). What tail fetches cost with tens of thousands of partitions.
 - [A reader at its limit, and what a tail fetch costs](a-reader-at-its-limit.md). Why readers fell seconds behind at 1 GB/s.
+- [Two producers' threads where two are enough](fewer-producers-threads.md). Why a third one came, and stayed.
 - [One tick for a broker's fetches](one-tick-for-a-brokers-fetches.md). What reading costs, why confirmations do not matter, and sessions that forget partitions.
 - [Admission control for floods, overload, and a new cluster's balance](admission-control.md). Heavy connections took turns.
 - [Counting Kafka's quotas for the whole cluster](quotas-for-the-cluster.md). Every broker keeps the whole balance.

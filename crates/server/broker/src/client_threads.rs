@@ -30,7 +30,7 @@ use crate::stalls::{self, LastLook};
 use crate::threads;
 use crate::threads::awake_time::AwakeTime;
 use crate::threads::entry_ticks::EntryTicks;
-use crate::threads::in_use::ThreadsInUse;
+use crate::threads::in_use::{Limits, ThreadsInUse};
 use crate::threads::poll_coalescing::PollCoalescing;
 
 /// When processors are short, acknowledgements go first.
@@ -92,7 +92,8 @@ impl ClientThreads {
         let routes = Routes { admin: Some(admin), consumers: None };
 
         let [(producers, to_producers), (consumers, to_consumers), (replayers, to_replayers)] =
-            std::array::from_fn(|_| Threads::new(of_each_role));
+            [Limits::PRODUCERS, Limits::READERS, Limits::READERS]
+                .map(|it| Threads::new(of_each_role, it));
         let dealer = Arc::new(Dealer { producers, consumers, replayers });
         let last_look = LastLook::default();
         let doors = zip(zip(to_producers, to_consumers), to_replayers);
@@ -192,9 +193,9 @@ impl Dealer {
 }
 
 impl Threads {
-    fn new(count: usize) -> (Self, Vec<mpsc::Receiver<LoggedIn>>) {
+    fn new(count: usize, limits: Limits) -> (Self, Vec<mpsc::Receiver<LoggedIn>>) {
         let (doors, arrivals) = (0..count).map(|_| mpsc::channel(64)).unzip();
-        (Self { in_use: ThreadsInUse::new(count), doors }, arrivals)
+        (Self { in_use: ThreadsInUse::new(count, limits), doors }, arrivals)
     }
 }
 
