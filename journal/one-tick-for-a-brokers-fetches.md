@@ -30,7 +30,8 @@ A tick costs each of three shards a timer, a round to its leader and an answer, 
 
 ## What was built
 
-- **A broker uses only as many ticks of a pace as its fetches fill,** at 50 for each. That is the number at which the pace already grew by a tick. So hundreds of consumers are spread as before.
+- **A broker uses only as many ticks of a pace as its fetches fill,** at about 20 for each, and fewer if they are very wide. So hundreds of consumers are spread as before.
+- **A follower asks its leader once for each tick,** two round trips before it. It had asked at most 2 ms after a fetch came, and so two or three times.
 - **The crowd is the most that lately waited together.** It was the number that waited as a fetch came. But when all leave on one tick, the first to come back finds nobody, and gets no pace.
   In a trial of `peak` without this, fetches rose from 15,000 a second to 19,000, and nothing was gained.
 - **Every waiting fetch's width counts,** and not only that of the one that comes. `production` has 21 fetches of 63 partitions on each broker, which had a pace of 4 or 6 ms by turns.
@@ -41,6 +42,34 @@ A tick costs each of three shards a timer, a round to its leader and an answer, 
 | another user's crowd | Each user has its own pace, as before. The ticks in use go by the whole broker's load. |
 | a crowd that leaves | Its pace lasts for up to 64 ms more. |
 | a seal, a move, a restore, a transaction or an upgrade | Only the moment of a look changes. It still follows a confirmation that began after the fetch came (I4). |
+
+## The second trial
+
+This build had 50 fetches on a tick, and [switches](patches/switches-for-fetches-and-client-threads.patch).
+
+| | first round | second | |
+|---|---|---|---|
+| `production`, on one tick | 16.2, 25.1, 15.3 | 15.4, 24.5, 15.1 | |
+| and a follower waits up to 5 ms to ask, and consumers' threads nap for 2 ms | 14.0, 23.0, 14.5 | 14.0, 23.3, 14.7 | The first is in, without a limit. |
+| and a partition is quiet after 24 fetches, and busy if a quarter of them have news | 15.7, 24.6, 15.2 | 14.8, 23.6, 14.6 | It is out: `wide` took 8.9 cores with it, in one run. |
+| and a pace of 12 ms | 14.2, 27.3, 14.2 | | It is out, for its end-to-end time. |
+| `peak`, on four ticks | 10.8, 17.1, 14.5 | | |
+| on one tick | 11.6, 19.7, 14.0 | 10.3, 18.8, 11.6 | The second run had [two producers' threads](fewer-producers-threads.md). |
+| `wide`, on four ticks | 12.5, 20.2, 8.5 | 12.2, 20.4, 8.4 | |
+| on one tick | 12.4, 21.6, 8.1 | 12.2, 21.1, 7.7 | It is out, for its end-to-end time. |
+
+The wait and the naps were not timed apart. Naps alone had gained nothing in the first trial, and they would slow every reader that has no pace, so only the wait was taken.
+
+**One tick has a price.** The last of its fetches waits for the others' answers to be written. `production` gets that back from its quicker acknowledgements. `peak` has 40 fetches on each leader, whose confirmations are free, and its end-to-end p99 rose by 1.7 ms.
+So a tick takes about 20 fetches, and `peak` has two ticks.
+
+## What stands in the way
+
+Readers still cost `production` 6 of its 14.6 cores. About 2.7 are the consumers' threads, whose profile is flat. The kernel has a third of them, and copies and encryption a tenth. No function of Weir's has 3%.
+That rest is work for each partition of each fetch, about 1.4 million times a second, and much of it waits for memory that a shard's thread has written. Most of the other 3 cores are on the followers' shard threads, which inflate each entry and keep a tail only if they have readers.
+Only fewer looks would cut the first, and the row with 12 ms shows their price.
+
+A follower's idle client threads also wake about 330 times a second, mostly to watch for pauses. That is about 0.2 of `peak`'s cores. It was left, since the dating of late requests rests on it.
 
 ## A session that forgets a partition
 
