@@ -79,3 +79,26 @@ A full thread keeps its shards in step by itself, so the second change shows onl
 The three changes took that to 13,000, 12,000 and 11,000.
 
 The same trial on `production` also tried frames and inflating jobs from 16 KiB. The host took five cores from that run, so it shows only that the jobs moved 0.2 cores from the followers' shard threads and added 0.6 elsewhere.
+
+## Views woke every client thread
+
+Threads that had no connection woke 56 times a second at `peak`. Each client thread waited for every view, only to learn the catalog's version, and the first shard thread paid for each wake-up. They now wait for a new catalog alone.
+At a thirtieth of `peak`, the 36 idle replayers' threads then woke 313 times a second in place of 623. The processor time was not measured. By the count it is about 0.05 cores there, and 0.2 at `peak`.
+
+## What stands in the way
+
+**Sharing gained 2.5%, and nine shards still take 1.14 times the cores of three** on the same threads: 12.7 against 11.2. [Fewer producers' threads](fewer-producers-threads.md) and [one tick for fetches](one-tick-for-a-brokers-fetches.md) gained far more.
+
+- **The turns themselves.** A follower has three turns for each entry: the append, the sync and applying. With the writes shared, its thread still takes 0.40 cores against 0.33, which is 11 µs for each of the six further turns in a tick.
+  No function has over 0.03 of the difference of 0.2 cores in the shard threads' own code. Only one Raft log for several shards would remove those turns, and that is three shards.
+- **A slower pace does remove some,** at 0.3 cores for each half millisecond. The p99 was to be no worse, so the pace stays.
+- **A leader's thread is over 0.8 busy at `peak`.** On a slower host a shard leaves it, and the broker then pays for a second thread's wake-ups and for the writes that are no longer shared.
+
+These were reasoned, and not built.
+
+| option | why not |
+|---|---|
+| One message for all of a leader's shards | Their messages already share a write, and framing is under 0.02 cores. It would need a cluster version. |
+| The peers' sockets leave a full thread before any shard does | It would keep the shards in step, and take about 0.1 off the thread. Gathering them again needs a further threshold. |
+| The log's thread sends a follower's acknowledgement | It would spare one hand-off of six. Answers would have to leave Raft before their write. |
+| A follower applies nothing, and takes its leader's checkpoints | Applying is about half of a follower's thread. A new leader would first have to apply a whole range, for about a second. |
