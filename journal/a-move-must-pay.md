@@ -74,6 +74,22 @@ A follower was made to wait 850 to 1,000 ms for a leader that it had heard, in p
 - **The noisy machines had none to end.** In the later run's logs, every change of leader was a transfer, a verdict or a fault that we caused.
 - It would add half a second to the failover from a cut link or a lost machine. And where all brokers are starved, it would wait 1 s where they now wait up to 2.5.
 
+## On nine machines again
+
+This is one run of the same load, with a power cut and a cut link, and with the new send window too. Hosts took 0.66 of a broker's cores, against 1.2 in the first run, so some of the gain is theirs.
+
+| | before | after | target |
+|---|---|---|---|
+| the longest gap that no fault caused | 2.4 s | 0.74 s, the only one over 0.4 | 0.5 s |
+| ack p99, against the least | 4.6 times | 3.3 times | 2 times |
+| rounds of partition moves | at least 3 | 0 | |
+| verdicts | 8 | 2 | |
+| transfers of a shard's lead after the warm-up | 16 | 13 | 5 |
+
+**All three targets are missed.** The gap was one hiccup of a host, which spread its leads and was named at once. That and its aftermath made five of the transfers.
+Two more came when another host spread, two from the other verdict, two from the brokers' returns, and two from the planner while a broker was cut off and just after.
+All three hosts spread for a queue, two of them only after the warm-up. So five transfers cannot be reached while one hiccup spreads a host. A host that rode hiccups out was not built.
+
 ## What it costs
 
 - A shard that surges evenly over its partitions is relieved 2 s later.
