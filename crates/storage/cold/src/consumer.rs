@@ -46,6 +46,7 @@ pub(crate) struct Consumer {
     pub presence: Arc<()>,
     /// Its fetch was seen to have ended, and it has not asked since.
     pub is_away: bool,
+    pub has_hung_up: bool,
     weight: u64,
 }
 

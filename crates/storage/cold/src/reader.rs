@@ -78,14 +78,11 @@ impl ColdReader {
         }
     }
 
-    /// Gives back what a connection's cursors have claimed, once it has ended.
+    /// What an ended connection's cursors have claimed is the first to go when memory is needed.
     pub fn note_hang_up(&self, connection: u64) {
         if self.shared.metrics.cursor_bytes.get() > 0 {
             let shared = self.shared.clone();
-            self.runtime.spawn(async move {
-                shared.schedule().close_connection(connection);
-                shared.work.notify_one();
-            });
+            self.runtime.spawn(async move { shared.schedule().note_hang_up(connection) });
         }
     }
 

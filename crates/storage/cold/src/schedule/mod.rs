@@ -5,7 +5,7 @@
 //! a line of their own (`searching`).
 //!
 //! Invariant: memory comes back without anyone needing more of it. A claim ends when its bytes are
-//! served, or when its consumer has hung up or been away for too long. So there is no deadlock. And nobody keeps
+//! served, or when its consumer has been away for too long. So there is no deadlock. And nobody keeps
 //! memory that another needs by taking a little of an extent again and again.
 
 mod granting;
@@ -88,7 +88,8 @@ impl Schedule {
                 let is_owed = cursor.is_awaited && last_seen - cursor.last_asked < ABANDONED;
                 let has_room = has_spare_cursors && (has_spare_blocks || cursor.holds_nothing());
                 let kept_for = if is_owed && has_room { LONGEST_ABSENCE } else { ABANDONED };
-                if away >= kept_for || (is_short && cursor.lingers(&self.cache)) {
+                let is_in_the_way = consumer.has_hung_up && !has_room;
+                if away >= kept_for || is_in_the_way || (is_short && cursor.lingers(&self.cache)) {
                     abandoned.push((id, key));
                     continue;
                 }
@@ -105,14 +106,11 @@ impl Schedule {
         left
     }
 
-    /// What has arrived for it stays in the cache, and its place in `first_reads`.
-    pub fn close_connection(&mut self, connection: u64) {
-        let from = self.consumers.range(ConsumerId { connection, user: UserId::default() }..);
+    /// Its cursors stay while memory is plentiful, since its client may go on from another connection.
+    pub fn note_hang_up(&mut self, connection: u64) {
+        let from = self.consumers.range_mut(ConsumerId { connection, user: UserId::default() }..);
         let consumers = from.take_while(|(id, _)| id.connection == connection);
-        let cursors = consumers.flat_map(|(&id, it)| it.cursors().map(move |(&key, _)| (id, key)));
-        for (id, key) in Vec::from_iter(cursors) {
-            self.with_consumer(id, |this, consumer| consumer.close(key, &mut this.cache));
-        }
+        consumers.for_each(|(_, it)| it.has_hung_up = true);
     }
 
     /// Whether memory has run short since the last `close_abandoned`, and a consumer that still asks has

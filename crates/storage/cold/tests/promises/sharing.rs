@@ -220,6 +220,15 @@ async fn a_user_who_sips_on_many_connections_keeps_no_other_user_waiting() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_connects_anew_finds_what_it_asked_for_before_it_hung_up() {
+    let stage = Stage::new(9, &[(SCANS, 5000)], ColdConfig::default()).await;
+    assert!(timeout(Duration::from_millis(5), stage.read(0, SCANS, 0, MIB)).await.is_err());
+    stage.cold.note_hang_up(0);
+    sleep(Duration::from_secs(3)).await;
+    assert!(stage.read(1, SCANS, 0, MIB).now_or_never().is_some_and(|it| it.is_ok()));
+}
+
 /// Twice a second a reader looks into 32 partitions, and then hangs up or falls silent.
 #[tokio::test(start_paused = true)]
 async fn readers_that_have_gone_do_not_hold_up_another_users_replay() {
