@@ -25,6 +25,8 @@ struct Sender {
     has_stopped: bool,
     /// Of its own path, in bytes a second.
     own_rate: u64,
+    /// All of its kind have that one path.
+    shares_its_path: bool,
     /// What busy machines add to its round trip, and to the probes of every peer.
     noise: Duration,
     /// What its path has gained since the kernel noted its shortest round trip.
@@ -40,6 +42,7 @@ const REPLAY: Sender = Sender {
     round_trip: Some(Duration::ZERO),
     has_stopped: false,
     own_rate: u64::MAX,
+    shares_its_path: false,
     noise: Duration::ZERO,
     detour: Duration::ZERO,
     stalls: Duration::ZERO,
@@ -62,8 +65,10 @@ impl Sender {
 }
 
 /// Of the second half of a run.
+#[derive(Default)]
 struct Outcome {
     longest_queue: Duration,
+    longest_round_trip: Duration,
     /// For each kind of sender.
     mb_per_s: Vec<f64>,
 }
@@ -86,7 +91,8 @@ fn run_on(rate: impl Fn(u32) -> u64, buffer: u64, kinds: &[(usize, Sender)]) -> 
     let mut sockets = Vec::from_iter(senders.iter().map(socket));
     let mut on_the_way = vec![VecDeque::<(Instant, u64)>::new(); senders.len()];
     let (mut flights, start) = (Flights::default(), Instant::now());
-    let mut outcome = Outcome { longest_queue: Duration::ZERO, mb_per_s: vec![0.0; kinds.len()] };
+    let mut outcome = Outcome { mb_per_s: vec![0.0; kinds.len()], ..Outcome::default() };
+    let mut last_arrivals = vec![start; senders.len()];
     let (mut empty_at, mut unwritten) = (start, vec![0; senders.len()]);
     for tick in 0..SECONDS * 1000 {
         let (now, counts) = (start + MILLISECOND * tick, tick >= SECONDS * 500);
@@ -110,7 +116,12 @@ fn run_on(rate: impl Fn(u32) -> u64, buffer: u64, kinds: &[(usize, Sender)]) -> 
             flights.look(now, place as i32, sockets[place]);
         }
         flights.grant(now);
-        for (place, (_, sender)) in senders.iter().enumerate() {
+        for (place, &(kind, sender)) in senders.iter().enumerate() {
+            let path = if sender.shares_its_path {
+                senders.partition_point(|it| it.0 < kind)
+            } else {
+                place
+            };
             let (bytes, socket) = (flights.granted(place as i32), &mut sockets[place]);
             flights.wrote(now, place as i32, bytes, false);
             (socket.unacknowledged, socket.unsent) =
@@ -124,12 +135,11 @@ fn run_on(rate: impl Fn(u32) -> u64, buffer: u64, kinds: &[(usize, Sender)]) -> 
                 let queued = (empty_at - now).as_secs_f64() * rate(tick) as f64;
                 socket.lost += u64::from(queued > buffer as f64);
                 let Some(round_trip) = sender.round_trip else { continue };
-                let before = on_the_way[place].back().map_or(now, |&(at, _)| at);
                 let arrives = (empty_at + round_trip + sender.noise + sender.detour)
-                    .max(before + takes(sender.own_rate));
+                    .max(last_arrivals[path].max(now) + takes(sender.own_rate));
                 let arrives = arrives + sender.rest_of_stall(arrives - start);
                 on_the_way[place].push_back((arrives, packet));
-                socket.smoothed_round_trip = arrives - now;
+                (last_arrivals[path], socket.smoothed_round_trip) = (arrives, arrives - now);
                 if !sender.detour.is_zero() {
                     let carried = socket.unacknowledged as f64;
                     socket.delivery_rate = (carried / (arrives - now).as_secs_f64()) as u64;
@@ -137,6 +147,9 @@ fn run_on(rate: impl Fn(u32) -> u64, buffer: u64, kinds: &[(usize, Sender)]) -> 
             }
         }
         if counts {
+            let round_trips = sockets.iter().map(|it| it.smoothed_round_trip);
+            outcome.longest_round_trip =
+                round_trips.fold(outcome.longest_round_trip, Duration::max);
             outcome.longest_queue = outcome.longest_queue.max(empty_at.duration_since(now));
         }
     }
@@ -230,6 +243,15 @@ fn distant_slow_stopped_and_dead_readers_starve_no_other() {
         let seen = run(100 * MB, u64::MAX, &[(1, REPLAY), others]);
         assert!(seen.mb_per_s[0] > least, "{least}: {:?}", seen.mb_per_s);
     }
+}
+
+/// A known issue, so it is expected to fail.
+#[test]
+#[should_panic(expected = "a producer on that machine waits")]
+fn replays_to_one_slow_machine_keep_its_queue_short() {
+    let sender = Sender { own_rate: 5 * MB, shares_its_path: true, ..REPLAY };
+    let waits = run(250 * MB, u64::MAX, &[(100, sender)]).longest_round_trip;
+    assert!(waits < 50 * MILLISECOND, "a producer on that machine waits {waits:?}");
 }
 
 #[test]
