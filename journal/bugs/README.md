@@ -699,7 +699,7 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [kafka-python ended if it started just after a broker had stopped](kafka-python-and-a-stopped-broker.md).
 - [A distant consumer that was once behind never catches up](a-distant-consumer-that-never-caught-up.md).
 - [Sealing all but stopped when the way to the bucket became longer](a-path-that-became-longer.md).
-- [A leader that stalls for a second still reorders librdkafka](a-leader-that-stalled-for-a-second.md).
+- [A leader that stalls for a second still reordered librdkafka](a-leader-that-stalled-for-a-second.md).
 - [Readers that had hung up held up another user's replay](readers-that-had-gone.md).
 - [One request about topics' settings took 600 MiB](answers-with-every-setting.md).
 - [One sick server of the bucket stopped sealing](a-sick-server-of-the-bucket.md).

@@ -14,4 +14,4 @@ A test showed it once in 240 runs, and was loosened. The independent tester of c
 
 **Cost.** One reading of Metadata takes up to 1.1 s longer during a freeze, and so do the requests behind it on that connection. After a hand-over it waits for the old leader's next heartbeat at most.
 
-**Tests.** `test_librdkafka_streams_past_a_frozen_leader_and_keeps_its_order` is strict again, and failed before. See also `librdkafka_hears_of_a_silent_leaders_successor_only_in_an_answer_that_leaves_it_out` and `a_deposed_leader_is_displaced_until_it_is_heard_or_missed`.
+**Tests.** `test_librdkafka_streams_past_a_frozen_leader_and_keeps_its_order` is strict again, and failed before. See also `librdkafka_hears_of_a_silent_leaders_successor_only_in_an_answer_that_leaves_it_out` and `a_deposed_leader_is_displaced_until_it_is_missed_or_has_had_time_to_refuse_its_clients`.

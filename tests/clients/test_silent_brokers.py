@@ -117,11 +117,6 @@ def test_librdkafka_streams_past_a_frozen_leader_and_keeps_its_order(start_clust
         assert (list(dict.fromkeys(serials_stored)) if may_repeat else serials_stored) == sorted(set(serials_stored))
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="newer records were stored first"),
-    reason="Metadata names the successor as soon as the old leader wakes, and before that has refused what it holds",
-)
 def test_one_request_in_flight_keeps_its_order_past_a_leader_that_stalls_for_a_second(start_cluster):
     def write(seconds):
         until = time.monotonic() + seconds

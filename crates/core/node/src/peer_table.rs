@@ -17,6 +17,11 @@ use crate::{BrokerReport, BucketStanding, Displaced, Health, Leader, LogReport};
 const LINGERS_FOR: Duration = Duration::from_secs(9);
 /// So long between two looks for silent peers, this broker itself has stood still.
 const OWN_PAUSE_FROM: Duration = Duration::from_millis(500);
+/// A peer that is heard after so long a silence has stood still, and its clients' requests have waited unread.
+const PEERS_PAUSE_FROM: Duration =
+    timing::BROKER_HEARTBEAT_IN_A_CROWD.saturating_add(timing::RAFT_HEARTBEAT);
+/// It then needs this long to learn what it has lost, wait for the fate of what it has proposed, and refuse them.
+const REFUSES_WITHIN: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(crate) struct PeerTable {
@@ -40,6 +45,8 @@ pub(crate) struct PeerTable {
     pub open_incarnations: (CatalogVersion, BTreeMap<ShardId, Incarnation>),
     /// Moved on by this broker's own pauses, in which it could hear nobody.
     last_heard: BTreeMap<BrokerId, Moment>,
+    /// When each was last heard after a pause.
+    woke_at: BTreeMap<BrokerId, Moment>,
     looked_at: Moment,
     revivers: BTreeSet<BrokerId>,
     heard_by: BTreeMap<BrokerId, BTreeMap<LogId, Leader>>,
@@ -50,7 +57,9 @@ pub(crate) struct PeerTable {
 
 impl PeerTable {
     pub fn hear(&mut self, now: Moment, from: BrokerId, heartbeat: BrokerHeartbeat) {
-        self.last_heard.insert(from, now);
+        if self.last_heard.insert(from, now).is_some_and(|at| now - at >= PEERS_PAUSE_FROM) {
+            self.woke_at.insert(from, now);
+        }
         // Every turn goes through these two, so they must not grow with the cluster.
         if heartbeat.awaited.is_empty() {
             self.awaited_by.remove(&from);
@@ -64,7 +73,10 @@ impl PeerTable {
         }
         self.heard_by.insert(from, heartbeat.heard_leaders);
         self.lingering.remove(&from);
-        self.settle_displacements(from);
+        match is_waking(&self.woke_at, now, from) {
+            true => self.keep_displaced(from, |log| !heartbeat.leading.contains_key(&log)),
+            false => self.settle_displacements(from),
+        }
         if heartbeat.broker.ready {
             self.returns.note_ready(now, from);
         } else {
@@ -100,7 +112,8 @@ impl PeerTable {
                     let behind = known.in_sync.iter().filter(|it| !report.in_sync.contains(it));
                     for (broker, had_led) in behind.map(|&it| (it, false)).chain(deposed) {
                         if self.brokers.contains_key(&broker) {
-                            self.displaced.insert(Displaced { broker, shard, had_led });
+                            let is_waking = is_waking(&self.woke_at, now, broker);
+                            self.displaced.insert(Displaced { broker, shard, had_led, is_waking });
                         }
                     }
                 }
@@ -124,6 +137,23 @@ impl PeerTable {
         self.forget_leader(broker, |_| true);
         for report in self.logs.values_mut() {
             report.in_sync.retain(|&voter| voter != broker);
+        }
+    }
+
+    /// Of a broker that is waking. It may say that it has left a lead before its successor does.
+    fn keep_displaced(&mut self, broker: BrokerId, has_left: impl Fn(LogId) -> bool) {
+        let led = self.logs.iter().filter(|(log, it)| it.leader == Some(broker) && has_left(**log));
+        let left = led.filter_map(|(log, _)| match *log {
+            LogId::Shard(shard, _) => {
+                Some(Displaced { broker, shard, had_led: true, is_waking: true })
+            }
+            LogId::Catalog => None,
+        });
+        let earlier = Vec::from_iter(
+            self.displaced.extract_if(.., |it| it.broker == broker && !it.is_waking),
+        );
+        for displaced in left.chain(earlier) {
+            self.has_news |= self.displaced.insert(Displaced { is_waking: true, ..displaced });
         }
     }
 
@@ -230,6 +260,10 @@ impl PeerTable {
     }
 }
 
+fn is_waking(woke_at: &BTreeMap<BrokerId, Moment>, now: Moment, broker: BrokerId) -> bool {
+    woke_at.get(&broker).is_some_and(|&at| now - at < REFUSES_WITHIN)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -249,7 +283,7 @@ mod tests {
     }
 
     #[test]
-    fn a_deposed_leader_is_displaced_until_it_is_heard_or_missed() {
+    fn a_deposed_leader_is_displaced_until_it_is_missed_or_has_had_time_to_refuse_its_clients() {
         let [me, old, new] = [0, 1, 2].map(BrokerId);
         let leads = |leader, term| {
             let report = LogReport {
@@ -261,21 +295,27 @@ mod tests {
                 [(LogId::Shard(ShardId(0), Incarnation::default()), report)].into_iter().collect();
             BrokerHeartbeat { leading, ..BrokerHeartbeat::default() }
         };
-        for is_heard in [true, false] {
+        // After a hand-over, after a pause, and never.
+        for (heard_from, settled_at) in [(2, 2), (4, 6), (99, 8)] {
             let mut table = PeerTable::default();
             table.hear(Moment::START, old, leads(old, 1));
-            for turn in 2..10 {
+            for turn in 1..10 {
                 let now = Moment::START + timing::BROKER_HEARTBEAT_EVERY * turn;
                 table.hear(now, new, leads(new, 2));
-                if is_heard && turn == 4 {
+                if turn >= heard_from {
                     table.hear(now, old, BrokerHeartbeat::default());
                 }
                 table.lose_the_silent(now, me);
-                let is_open = if is_heard { turn < 4 } else { table.brokers.contains_key(&old) };
-                let expected = Displaced { broker: old, shard: ShardId(0), had_led: true };
-                assert_eq!(table.displaced.first(), is_open.then_some(&expected), "turn {turn}");
+                let open = Displaced {
+                    broker: old,
+                    shard: ShardId(0),
+                    had_led: true,
+                    is_waking: turn >= heard_from,
+                };
+                let expected = (turn < settled_at).then_some(&open);
+                assert_eq!(table.displaced.first(), expected, "turn {turn} of {heard_from}");
+                assert_eq!(table.brokers.contains_key(&old), heard_from < 8 || turn < 8);
             }
-            assert!(table.displaced.is_empty());
         }
     }
 

@@ -91,6 +91,10 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
         listener: &call.client.listener,
         another_to_try: &|shard| guess.filter(|_| !may_lead(call.wire, &view, shard).is_empty()),
         stand_in: &|shard| call.client.whereabouts(|it| leaders::stand_in(it, &view, shard)),
+        hides_leader: &|shard| {
+            call.client.profile.get().overtakes_its_requests_at_a_listed_broker()
+                && displaced_brokers::has_woken_without(&view, me, shard)
+        },
         shards: BTreeMap::new(),
     };
     let controller = leaders::controller(call.wire, &view, &call.client.listener);
@@ -152,7 +156,9 @@ async fn wait_for_the_displaced<B: Backend>(
             let is_there = |it| find(view, it).is_some_and(|topic| topic.shards.contains(&shard));
             asked.is_none_or(|asked| asked.iter().any(is_there))
         };
-        call.client.whereabouts(|client| displaced_brokers::is_in_doubt(view, client, asks_about))
+        call.client.whereabouts(|client| {
+            displaced_brokers::is_in_doubt(view, call.wire.config.me, client, asks_about)
+        })
     };
     let settled = async {
         while is_in_doubt(&call.view()) {
@@ -160,7 +166,7 @@ async fn wait_for_the_displaced<B: Backend>(
         }
     };
     if call.client.profile.get().overtakes_its_requests_at_a_listed_broker() {
-        let _ = timeout(BROKER_DOWN_AFTER, settled).await;
+        let _ = timeout(2 * BROKER_DOWN_AFTER, settled).await;
     }
 }
 
@@ -259,6 +265,7 @@ struct Answer<'a> {
     listener: &'a Listener,
     another_to_try: &'a dyn Fn(ShardId) -> Option<BrokerId>,
     stand_in: &'a dyn Fn(ShardId) -> Option<BrokerId>,
+    hides_leader: &'a dyn Fn(ShardId) -> bool,
     /// By shard and replication factor.
     shards: BTreeMap<(ShardId, Option<u8>), EncodedShard>,
 }
@@ -307,6 +314,7 @@ impl Answer<'_> {
                 (self.stand_in)(id)
                     .or_else(|| leaders::leader_to_name(self.view, id))
                     .or_else(|| (self.another_to_try)(id))
+                    .filter(|_| !(self.hides_leader)(id))
             };
             let encode =
                 || encode_shard(self.view, self.listener, id, leader(), replicas, self.version);

@@ -62,13 +62,15 @@ pub struct View {
 }
 
 /// A broker that is up, but has not been heard since another said that it has lost its place in a shard.
-/// It is about to say so itself, or to be missed.
+/// It is about to say so itself, or to be missed. One that wakes from a pause stays so for a moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Displaced {
     pub broker: BrokerId,
     pub shard: ShardId,
     /// Otherwise it was a follower, and in sync.
     pub had_led: bool,
+    /// It has just woken, and may have yet to refuse its clients' requests.
+    pub is_waking: bool,
 }
 
 /// What this broker's shards need to know of the broker as a whole.

@@ -265,7 +265,9 @@ async fn librdkafka_hears_of_a_silent_leaders_successor_only_in_an_answer_that_l
         let (fake, broker) = (Fake::new(), BrokerId(0));
         fake.move_leaders(Some(BrokerId(1)), Term(2));
         let shard = fake.edit(|view| *view.catalog.shards().keys().next().unwrap());
-        fake.edit(|view| view.displaced.insert(weir_node::Displaced { broker, shard, had_led }));
+        fake.edit(|view| {
+            view.displaced.insert(weir_node::Displaced { broker, shard, had_led, is_waking: false })
+        });
         let config = WireConfig { me: BrokerId(2), ..WireConfig::default() };
         let mut client = Client::on(&Wire::new(fake.clone(), config));
         let greeting = ApiVersionsRequest::default().with_client_software_name(software.into());
@@ -274,6 +276,23 @@ async fn librdkafka_hears_of_a_silent_leaders_successor_only_in_an_answer_that_l
         sleep(Duration::from_secs(1)).await;
         fake.edit(|view| (view.brokers.remove(&broker), view.displaced.clear()));
         assert_eq!(client.receive::<MetadataResponse>().await.brokers.len(), listed, "{software}");
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_leader_that_has_just_woken_names_no_successor_to_librdkafka() {
+    for (software, named) in [("librdkafka", -1), ("sarama", 1)] {
+        let (fake, broker) = (Fake::new(), BrokerId(0));
+        fake.move_leaders(Some(BrokerId(1)), Term(2));
+        let shard = fake.edit(|view| view.catalog.topic("scans").unwrap().shards[0]);
+        let waking = weir_node::Displaced { broker, shard, had_led: true, is_waking: true };
+        fake.edit(|view| view.displaced.insert(waking));
+        let (mut client, began) = (Client::of(&fake), tokio::time::Instant::now());
+        let greeting = ApiVersionsRequest::default().with_client_software_name(software.into());
+        client.call(&greeting, 3).await;
+        let answer = client.call(&MetadataRequest::default().with_topics(None), 12).await;
+        assert_eq!(answer.topics[0].partitions[0].leader_id.0, named);
+        assert!(began.elapsed() < Duration::from_millis(100));
     }
 }
 
