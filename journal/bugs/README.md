@@ -34,7 +34,6 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [A look-up reached a leader that lacked the topic](a-look-up-at-a-leader-that-lacked-the-topic.md).
 - [A low replication factor sent reads across zones](a-low-factor-crossed-zones.md).
 - [Regrouping stood still while the clocks disagreed](regrouping-without-a-time.md).
-- [A record that was sent twice stayed on the disks of a quiet shard](a-retry-that-stayed-on-the-disks.md).
 - [Erasure reported a missing object that was not, and `weir verify` counted gaps as records](two-false-reports.md).
 - [Thousands of small tables missed their deadline of erasure](a-queue-of-small-tables.md).
 - [A shard with 400,000 partitions never folded its index](a-fold-that-never-fitted.md).

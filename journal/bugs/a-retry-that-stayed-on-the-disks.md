@@ -6,9 +6,11 @@
 
 **Cause.** A retry is judged when its entry is applied, so its records are in the log whatever the verdict. But only a batch that was stored began the wait for a cut. Any refused batch did the same.
 
-**It is still open.** In a cure that passed on real processes, every entry of batches began that wait. It is a flag of its own, which only a leader reads, because the old one also decides whether a new term cuts the range, and replicas of two builds must agree on that.
+**Fix.** Every entry of batches begins that wait. It is a flag of its own, which only a leader reads, because the old one also decides whether a new term cuts the range, and replicas of two builds must agree on that.
 
-We took it back, because `compaction_goes_on_through_rolling_restarts_over_a_slow_bucket` failed with it, for one seed of eight in each of three builds.
-A round there waits 30 to 50 s for the archive, and the further seals may lengthen that. But few rounds finish without the cure too, so it may only have shifted the draws.
+We took it back at first, because `compaction_goes_on_through_rolling_restarts_over_a_slow_bucket` failed with it, for one seed of eight in each of three builds.
+That was [a fault of compaction](rounds-that-waited-twice.md). With it cured, 48 seeds of 48 passed with this fix.
 
-**Test.** `a_batch_that_is_not_stored_is_cut_in_time_all_the_same_so_that_it_leaves_the_disks`, which is expected to fail.
+**Cost.** A shard that gets only retries or refused batches seals a checkpoint in each `seal.interval`.
+
+**Test.** `a_batch_that_is_not_stored_is_cut_in_time_all_the_same_so_that_it_leaves_the_disks`.

@@ -67,6 +67,8 @@ struct OpenRange {
     /// It holds something that a restore would miss. Assignments do not count: sealing a range
     /// brings a new assignment, so an idle shard would seal for ever.
     dirty: bool,
+    /// Even a batch that was refused, or stored before, has its records on the disks until a cut.
+    has_batches: bool,
     terms_and_memberships: u32,
     /// It holds the entry at which the log went on to a new cluster version.
     has_upgrade: bool,
@@ -83,6 +85,7 @@ impl OpenRange {
             last_assignment: 0,
             saved: 0,
             dirty: false,
+            has_batches: false,
             terms_and_memberships: 0,
             has_upgrade: false,
         }
@@ -181,6 +184,7 @@ impl Shard {
         Ok(match command::decode(&entry.data)? {
             Decoded::Batches(body) => {
                 self.open.saved += body.plain_size().saturating_sub(entry.data.len()) as u64;
+                self.open.has_batches = true;
                 self.entry_bytes += footprint(entry.data.len());
                 body.uptime.into_iter().for_each(|now| self.ledger.clock.advance(now));
                 self.ledger.forget_attempts_if(body.forgot_refusals());
@@ -630,6 +634,11 @@ impl Shard {
 
     pub(crate) fn is_dirty(&self) -> bool {
         self.open.dirty
+    }
+
+    /// Whether the open range must be cut in time. Only a leader asks, so replicas need not agree on it.
+    pub(crate) fn needs_a_cut(&self) -> bool {
+        self.open.dirty || self.open.has_batches
     }
 
     /// The partition's unsealed offsets, oldest first, each with the cut that ends its range. The

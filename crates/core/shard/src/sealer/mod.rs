@@ -191,7 +191,7 @@ impl Sealer {
         quota: u64,
         an_assignment_waits: bool,
     ) -> Option<ShardCommand> {
-        if shard.is_dirty() {
+        if shard.needs_a_cut() {
             self.dirty_since.get_or_insert(now);
         }
         let age = self.dirty_since.map(|since| now - since);

@@ -327,7 +327,6 @@ fn a_new_leader_serves_the_last_records_without_the_log_and_steps_over_no_hole()
 }
 
 #[test]
-#[should_panic(expected = "it is never cut")] // A known issue.
 fn a_batch_that_is_not_stored_is_cut_in_time_all_the_same_so_that_it_leaves_the_disks() {
     // It has no assignment, so it refuses every batch.
     let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap();
@@ -337,7 +336,7 @@ fn a_batch_that_is_not_stored_is_cut_in_time_all_the_same_so_that_it_leaves_the_
     assert!(!shard.is_dirty());
     let mut is_cut =
         |after| sealer.cut_if_due(Moment::START + after, &shard, 1 << 30, false).is_some();
-    assert_eq!([is_cut(Duration::ZERO), is_cut(rules.interval)], [false, true], "it is never cut");
+    assert_eq!([is_cut(Duration::ZERO), is_cut(rules.interval)], [false, true]);
 }
 
 #[test]
