@@ -15,5 +15,6 @@ The gap could be left in every recreated topic. But the manual has said that the
 **Cost.** As on Kafka, an application whose global table has lost records stops once, and asks to be started again.
 
 **What remains.** A table over a topic without `compact` is still trusted if it stands at the highest old end. So is the local state of other frameworks, which Weir cannot tell from consumers that must skip nothing.
+We considered refusing a fetch of Streams at a recreated topic's very start, unless its connection had asked for that start. But a sound store of a topic that is still empty stands there too, so its application would fail at every other start. That was not built.
 
 **Tests.** `test_a_global_table_forgets_the_keys_of_a_deleted_topic` and `a_recreated_table_begins_above_the_position_of_a_store_that_was_caught_up`.

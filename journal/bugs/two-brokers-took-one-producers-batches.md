@@ -29,4 +29,6 @@ It counts error 56, and asks who leads after that too. So it was given 56, and `
 So the rule helped only a producer with `retries=0`, which is rarely a default, and gave that one a failed write for its late one. The seven other clients went on through the cut.
 Each broker judges for itself whom to name, so a rule that refuses by the name turns any lasting disagreement into an outage. A cure needs one word for the whole cluster, with an epoch, as a true change of leader has.
 
+A follower that is no longer named could go on passing batches, which would save those of `acks=0`. But a refusal is all that moves a producer off a follower that limps, and Kafka loses such batches at each change of leader too. That was not built.
+
 **Tests.** `test_a_producer_without_idempotence_writes_though_brokers_disagree_on_whom_to_name` fails with the rule.
