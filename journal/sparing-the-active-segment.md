@@ -26,14 +26,17 @@ We first dismissed the chosen rule for that, and because MirrorMaker has no grou
 A round stops at the lowest offset of any group for which the sealed records from there on are below `segment.bytes`, and span less than `segment.ms`. An abandoned group is thus passed, without harm to a live one ahead of it.
 The time is the span of the records' dates, as in Kafka, so a replay of last year's hour is spared too. The end of an idle partition is spared for good, also as in Kafka.
 
-A group's offsets are in its own shard, which may be any. Asking each leader would need a new message, so the compacting broker reads the shards' latest checkpoints. It does so only while a partition would be due but for its readers.
+A group's offsets are in its own shard, which may be any. Asking each leader would need a new message, so the compacting broker reads the shards' latest checkpoints. It does so only while a partition is due, or would be but for its readers.
 What was sealed since its last look counts as unread. A first version waited a turn after each look, and `a_long_backlog_is_compacted_over_a_slow_bucket_though_no_broker_lasts` then reached offset 2,228 of 2,400. A look with news now begins a turn at once.
+At first a look was trusted at any age, and a deadline did not wait for one. An independent tester showed that rounds for a deadline or for tombstones then passed live groups. A look is now forgotten after three turns, and no prefix grows without one, which delays a long deadline by the time of a look.
 
 ## What it meets
 
 - **A seal.** A group counts from the seal of its first commit, which can be `seal.interval` later.
 - **A deadline.** It used to count from the last round, which no producer's clock can move. A spared record outlives rounds, so only its date is left, and that may be `message.timestamp.after.max.ms` ahead.
   The deadline therefore comes that much earlier. A topic whose deadline is not over twice that spares nothing, and reads no checkpoint.
+  Nor does it spare a date that is further ahead than is now allowed.
+- **`retention.bytes`** counts what is spared. An independent tester showed that an abandoned group so made it delete 200 keys' only values. Such a topic now spares nothing.
 - **A transaction.** The survey reads past a group's offset for the markers of what lies before it.
 - **A round for another reason,** such as an expired tombstone, a trim or a neighbour in the same object, takes no spared record.
 - **Damage.** A checkpoint that cannot be decoded is passed over, so that it stops no topic's compaction.

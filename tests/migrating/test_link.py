@@ -11,7 +11,7 @@ import time
 
 import pytest
 from confluent_kafka import Consumer, KafkaError, Producer, TopicPartition
-from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
+from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, NewPartitions
 
 from clients.proxy import Proxy
 from cluster import ROOT, SMALL_LOG, WEIR, http, wait_until, weir
@@ -544,6 +544,32 @@ def test_a_partition_that_was_empty_stops_if_the_source_deletes_uncopied_records
     pair.commit("billing", 10)
     pair.at_source("topic", "trim", "scans", "--partition=0", "--before=50")
     assert "before the group billing" in str(pair.link.status()["partitions"][0]["stopped"]), "it goes on"
+
+
+def grow(pair, count):
+    admin = AdminClient(pair.there.settings)
+    admin.create_partitions([NewPartitions("scans", count)])["scans"].result()
+
+
+def test_a_partition_that_is_added_to_a_recreated_source_is_copied_though_it_begins_higher(pair):
+    pair.write(10)
+    pair.at_source("topic", "delete", "scans")
+    pair.at_source("topic", "create", "scans", "--partitions=1")
+    pair.copy()
+    grow(pair, 2)
+    pair.there.write("scans", [("parcel", "scan")], partition=1)
+    pair.copy()
+    assert pair.has_a_copy()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="it goes on"), reason="its first offset is not known")
+def test_a_partition_that_was_added_stops_if_the_source_deletes_uncopied_records(pair):
+    pair.copy()
+    grow(pair, 21)
+    pair.copy()
+    pair.there.write("scans", [("parcel", "scan")] * 100, partition=20)
+    pair.at_source("topic", "trim", "scans", "--partition=20", "--before=50")
+    assert any(it["stopped"] for it in pair.link.status()["partitions"]), "it goes on"
 
 
 def test_a_partition_that_was_trimmed_before_it_was_linked_is_copied_beside_a_stale_group(pair):

@@ -81,7 +81,7 @@ pub use rejection::Rejection;
 pub use revocations::Revocations;
 pub use segment_number::ArchiveSegmentNumber;
 pub use settings::{
-    BadSetting, FORMER_LINK, LINK_SOURCE, LINK_TRIMMED, REPLICATION_FACTOR, Setting, SettingKind,
+    BadSetting, FORMER_LINK, LINK_SOURCE, LINK_WHOLE, REPLICATION_FACTOR, Setting, SettingKind,
     TimestampType, TopicSettings, is_hidden as is_hidden_setting, items as list_items,
 };
 pub use shards::{Closure, Seed, ShardInfo};

@@ -17,6 +17,8 @@ pub struct Policy {
     pub segment_bytes: u64,
     /// How far ahead a producer may date a record.
     pub max_lead: Duration,
+    /// `retention.bytes` applies. It would count what is spared, and delete other keys' only values for it.
+    pub is_bounded_by_size: bool,
 }
 
 /// The share of a partition's bytes that is not yet compacted.
@@ -59,7 +61,8 @@ impl Policy {
     /// Whether records may wait for a reader at all. Only their dates then say when their deadline is,
     /// so it must be well beyond what a producer's clock can add to those.
     pub fn may_spare(&self) -> bool {
-        self.max_lag >= NO_DEADLINE || self.max_lag / 2 > self.max_lead
+        !self.is_bounded_by_size
+            && (self.max_lag >= NO_DEADLINE || self.max_lag / 2 > self.max_lead)
     }
 
     /// For the deadline of a record with this date, which earlier rounds may have spared.
@@ -67,9 +70,11 @@ impl Policy {
         if self.may_spare() && self.max_lag < NO_DEADLINE { date - self.max_lead } else { date }
     }
 
-    /// Whether the deadline leaves time to spare the records from this date on.
-    pub fn can_wait(&self, oldest: Timestamp, now: Timestamp) -> bool {
-        now < self.earliest_arrival(oldest) + self.max_lag
+    /// Whether the deadline leaves time to spare records with these dates. One that is further ahead than is now
+    /// allowed says nothing of its arrival.
+    pub fn can_wait(&self, (oldest, newest): (Timestamp, Timestamp), now: Timestamp) -> bool {
+        self.max_lag >= NO_DEADLINE
+            || (newest <= now + self.max_lead && now < self.earliest_arrival(oldest) + self.max_lag)
     }
 
     /// Whether Kafka's active segment could hold these records, which would then supersede nothing.

@@ -35,8 +35,8 @@ mod standing;
 mod status;
 mod survey;
 mod topics;
-mod trimmed;
 mod trims;
+mod whole;
 
 pub use cluster::Endpoint;
 pub use copier::{Copier, Fetched, Taken};

@@ -13,8 +13,8 @@ use crate::Notes;
 pub const LINK_SOURCE: &str = "weir.link.source";
 /// What that was, for a topic that has been promoted. Weir gives it only to who asks for it by name.
 const FORMER_LINK: &str = "weir.link.former";
-/// See [`trimmed`](crate::trimmed). Weir gives it likewise.
-pub const LINK_TRIMMED: &str = "weir.link.trimmed";
+/// See [`whole`](crate::whole). Weir gives it likewise.
+pub const LINK_WHOLE: &str = "weir.link.whole";
 /// Kafka's numbers for a kind of resource, and for two sources of a setting.
 const TOPIC: i8 = 2;
 const SET_ON_TOPIC: i8 = 1;

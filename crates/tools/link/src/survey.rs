@@ -14,7 +14,7 @@ use crate::groups;
 use crate::linked::{self, Linked, LinkedTopic};
 use crate::records::{self, Bound, Outcomes};
 use crate::standing::{Facts, Stop};
-use crate::trimmed::Trimmed;
+use crate::whole::Whole;
 
 /// For a record that a Weir must first read from its bucket.
 pub const WAIT_MS: i32 = 5000;
@@ -82,7 +82,7 @@ pub async fn survey(
     };
     let mut ahead = Vec::from_iter(leaders.keys().copied().filter(is_ahead).map(|it| &*it.topic));
     ahead.dedup();
-    let (trimmed, mut lowest_groups) = (Trimmed::read(weir, &ahead).await?, None);
+    let (whole, mut lowest_groups) = (Whole::read(weir, &ahead).await?, None);
     for (partition, (from, to)) in leaders {
         let mut gather = || {
             let copy = copies.remove(partition).expect("it was asked").context("in Weir")?;
@@ -103,7 +103,7 @@ pub async fn survey(
                     .transpose()
                     .context("at the source")?
                     .unwrap_or_default(),
-                was_whole: trimmed.get(&partition.topic).is_some_and(|it| !it.has(partition.index)),
+                was_whole: whole.get(&partition.topic).is_some_and(|it| it.has(partition.index)),
                 lowest_group: None,
             })
         };

@@ -17,9 +17,9 @@ use weir_types::BatchRules;
 use crate::Notes;
 use crate::cluster::{Clusters, Layout};
 use crate::linked::{self, Keeping, Linked, LinkedTopic};
-use crate::settings::{self, LINK_SOURCE, LINK_TRIMMED, Settings};
+use crate::settings::{self, LINK_SOURCE, LINK_WHOLE, Settings};
 use crate::survey::check_is_the_original;
-use crate::trimmed::Trimmed;
+use crate::whole::Whole;
 
 /// Weir's own field of a topic that is to be created: it may use its name's offsets again.
 const REUSE_TAG: i32 = 119;
@@ -115,8 +115,8 @@ impl Topics {
                 (Mode::Create { reuses_names }, None) => {
                     wanted.insert(LINK_SOURCE.into(), source.clone());
                     let plain = creatable(&name, partitions, &wanted, reuses_names);
-                    let trimmed = Trimmed::find(&clusters.source, &there, &name).await;
-                    wanted.insert(LINK_TRIMMED.into(), trimmed.to_setting());
+                    let whole = Whole::find(&clusters.source, &there, &name).await;
+                    wanted.insert(LINK_WHOLE.into(), whole.0);
                     let topic = creatable(&name, partitions, &wanted, reuses_names);
                     weir.decide(async || match create(weir, topic.clone(), false).await? {
                         // Cluster version 7 has no such setting, or the others leave it no room.

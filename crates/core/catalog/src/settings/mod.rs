@@ -27,9 +27,9 @@ pub const LINK_SOURCE: &str = "weir.link.source";
 /// and compare all the others. Its name is no longer, so a promotion stays within the bound on the total.
 pub const FORMER_LINK: &str = "weir.link.former";
 
-/// The partitions of a linked topic whose source had already deleted records when it was linked. Only links read
+/// The partitions of a linked topic that began at offset 0 at its source when it was linked. Only links read
 /// it. It is given only when a topic is created, described only to who asks for it by name, and goes at a promotion.
-pub const LINK_TRIMMED: &str = "weir.link.trimmed";
+pub const LINK_WHOLE: &str = "weir.link.whole";
 
 const MAX_LAG: &str = "max.compaction.lag.ms";
 /// The default of that setting.
@@ -130,11 +130,11 @@ const REPLICATION_FACTOR_RULE: Rule = Rule {
     },
 };
 
-const LINK_TRIMMED_RULE: Rule = Rule {
-    name: LINK_TRIMMED,
+const LINK_WHOLE_RULE: Rule = Rule {
+    name: LINK_WHOLE,
     since: ClusterVersion::EIGHTH,
     default: "",
-    kind: SettingKind::String,
+    kind: SettingKind::List,
     allowed: "left to `weir link`, which sets it as it creates a topic",
     set: |_, _| Some(()),
 };
@@ -236,7 +236,7 @@ impl TopicSettings {
             };
         }
         if version.guards_links() && !given.contains_key(LINK_SOURCE) {
-            given.remove(LINK_TRIMMED);
+            given.remove(LINK_WHOLE);
             given.extend(self.given.get(LINK_SOURCE).map(|source| (FORMER_LINK, source.as_str())));
         }
         let mut altered = Self::parse(given, version)?;
@@ -292,7 +292,7 @@ impl TopicSettings {
 
     /// Those that are described only to who asks for them by name.
     pub fn unlisted(&self) -> impl Iterator<Item = Setting<'_>> {
-        self.former_link().into_iter().chain(self.if_given(&LINK_TRIMMED_RULE))
+        self.former_link().into_iter().chain(self.if_given(&LINK_WHOLE_RULE))
     }
 
     fn if_given(&self, rule: &Rule) -> Option<Setting<'_>> {
@@ -311,10 +311,12 @@ impl TopicSettings {
     pub fn cleaning(&self) -> Option<Policy> {
         let delete_retention =
             if self.is_linked { Duration::MAX } else { self.cleaning.delete_retention };
-        let max_lead = self.timestamp_after_max;
+        let (max_lead, is_bounded_by_size) =
+            (self.timestamp_after_max, self.retention_bytes.is_some());
         (self.is_compacted && !self.keeps_every_record).then_some(Policy {
             delete_retention,
             max_lead,
+            is_bounded_by_size,
             ..self.cleaning
         })
     }
@@ -376,7 +378,7 @@ impl Rule {
 }
 
 fn is_given_once(name: &str) -> bool {
-    is_hidden(name) || [LINK_SOURCE, LINK_TRIMMED].contains(&name)
+    is_hidden(name) || [LINK_SOURCE, LINK_WHOLE].contains(&name)
 }
 
 /// Whether it is kept among the settings, though no client may give it.
@@ -402,7 +404,7 @@ fn rule(name: &str, version: ClusterVersion) -> Result<&'static Rule, BadSetting
     let all = honoured::RULES.iter().chain(inert::RULES).chain([
         &REPLICATION_FACTOR_RULE,
         &LINK_SOURCE_RULE,
-        &LINK_TRIMMED_RULE,
+        &LINK_WHOLE_RULE,
         &FORMER_LINK_RULE,
     ]);
     let mut named = all.filter(|rule| rule.name == name);

@@ -1,5 +1,5 @@
 use weir_access::{AccessChange, Acl, Filter, Operation, Pattern, Permission, ResourceKind};
-use weir_catalog::{Catalog, Command, FORMER_LINK, LINK_SOURCE, LINK_TRIMMED, Outcome, Rejection};
+use weir_catalog::{Catalog, Command, FORMER_LINK, LINK_SOURCE, LINK_WHOLE, Outcome, Rejection};
 use weir_types::{ClusterVersion, Offset, PartitionId, TopicId};
 
 use crate::commands::{create, grow};
@@ -51,9 +51,9 @@ fn a_promoted_topic_remembers_its_source_whatever_is_altered() {
 }
 
 #[test]
-fn a_copy_keeps_its_trimmed_partitions_unchanged_and_unlisted_until_it_is_promoted() {
+fn a_copy_keeps_its_whole_partitions_unchanged_and_unlisted_until_it_is_promoted() {
     let (mut catalog, _) = with_a_link();
-    catalog.apply(create("vans", 1, &[(LINK_SOURCE, "a:c"), (LINK_TRIMMED, "[]")])).unwrap();
+    catalog.apply(create("vans", 1, &[(LINK_SOURCE, "a:c"), (LINK_WHOLE, "1")])).unwrap();
     let mut alter = |setting: &str, value: Option<&str>| {
         let (name, changes) = ("vans".into(), vec![(setting.into(), value.map(Into::into))]);
         catalog.apply(Command::AlterTopic {
@@ -63,10 +63,10 @@ fn a_copy_keeps_its_trimmed_partitions_unchanged_and_unlisted_until_it_is_promot
             validate_only: false,
         })?;
         let settings = &catalog.topic("vans").unwrap().settings;
-        assert!(settings.describe(ClusterVersion::NEWEST).all(|it| it.name != LINK_TRIMMED));
-        Ok::<_, Rejection>(settings.unlisted().any(|it| it.name == LINK_TRIMMED))
+        assert!(settings.describe(ClusterVersion::NEWEST).all(|it| it.name != LINK_WHOLE));
+        Ok::<_, Rejection>(settings.unlisted().any(|it| it.name == LINK_WHOLE))
     };
-    assert!(alter(LINK_TRIMMED, Some("[0-0]")).is_err());
+    assert!(alter(LINK_WHOLE, Some("0")).is_err());
     assert_eq!([alter("retention.ms", None), alter(LINK_SOURCE, None)], [Ok(true), Ok(false)]);
 }
 

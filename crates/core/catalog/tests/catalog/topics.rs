@@ -206,6 +206,7 @@ fn a_compacted_topic_is_cleaned_by_its_settings_whose_lags_must_be_in_order() {
         segment_time: Duration::from_secs(7 * 86_400),
         segment_bytes: 1 << 30,
         max_lead: Duration::from_secs(3600),
+        is_bounded_by_size: false,
     };
     assert_eq!(cleaning("compact", "1000"), Ok(Some(policy)));
     assert_eq!(cleaning("delete,compact", "1000"), Ok(Some(policy)));

@@ -110,10 +110,11 @@ impl Backlogs {
         };
         let readers = context.unread.readers(partition);
         let spared = first_spared(&readers, policy, now, dirt_from).await?;
-        backlog = with(dirt.bytes.saturating_sub(spared.map_or(0, |(_, unread)| unread.bytes)));
-        is_due |= is_due_with(backlog.cleanable_bytes)
+        backlog = with(dirt.bytes);
+        is_due |= is_due_with(dirt.bytes.saturating_sub(spared.map_or(0, |it| it.1.bytes)))
             || context.stopwatches().should_store(catalog, partition);
-        if backlog.cleanable_bytes < dirt.bytes
+        if spared.is_some()
+            && dirt.bytes > 0
             && is_due_with(dirt.bytes)
             && let Some(outage) = context.unread.look_again().filter(|_| !is_due)
         {
@@ -201,15 +202,15 @@ async fn first_spared<Sum: Future<Output = Result<Dirt, ReadFailure>>>(
     if !policy.may_spare() {
         return Ok(None);
     }
-    let can_wait = |dirt: &Dirt| dirt.oldest.is_none_or(|it| policy.can_wait(it, now));
-    let unknown = dirt_from(readers.known_below).await?;
-    let mut first = can_wait(&unknown).then_some((readers.known_below, unknown));
+    let mut first = Some((readers.known_below, dirt_from(readers.known_below).await?));
     // Whatever holds for one reader holds for those ahead of it.
     let mut undecided = &readers.offsets[..];
     while let (behind, [offset, ahead @ ..]) = undecided.split_at(undecided.len() / 2) {
         let unread = dirt_from(*offset).await?;
         let dates = unread.oldest.zip(unread.newest);
-        if can_wait(&unread) && dates.is_none_or(|it| policy.fits_a_segment(unread.bytes, it)) {
+        if dates
+            .is_none_or(|it| policy.can_wait(it, now) && policy.fits_a_segment(unread.bytes, it))
+        {
             (first, undecided) = (Some((*offset, unread)), behind);
         } else {
             undecided = ahead;

@@ -71,7 +71,8 @@ pub async fn compact(
         Compactor { context, queue: Mutex::default(), news: Notify::new(), small_memory };
     let lanes = [Lane::Large].into_iter().chain([Lane::Small; SMALL_JOBS_AT_ONCE]);
     let workers = join_all(Vec::from_iter(lanes.map(|lane| compactor.work(lane))));
-    let readers = compactor.context.unread.watch(&*bucket, &*broker);
+    let readers =
+        compactor.context.unread.watch(&*bucket, &*broker, 3 * compactor.context.config.interval);
     futures::join!(compactor.look_for_work(), compactor.age_tombstones(), workers, readers);
 }
 

@@ -3,8 +3,8 @@
 //! Kafka Streams needs each key's value as of its group's offset, to join by time and to restore a table. On Kafka
 //! the active segment keeps those. Here the groups' offsets are read from the shards' latest checkpoints.
 //!
-//! Invariant: what was sealed after the last look counts as unread. A look runs by itself, and only while some
-//! partition waits for one, so it holds up no topic that has a short deadline.
+//! Invariant: what was sealed after the last look counts as unread, and so does everything once that look is old.
+//! A look runs by itself, and only while some partition is due, so it holds up no topic that has a short deadline.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use weir_bucket::{Bucket, download_checkpoint};
 use weir_catalog::{Catalog, Topic};
 use weir_index::{ObjectKey, ObjectRef, ReadFailure};
@@ -66,11 +66,15 @@ impl Unread {
         self.seen().outage.clone()
     }
 
-    /// It never returns.
-    pub async fn watch(&self, bucket: &dyn Bucket, broker: &dyn LocalBroker) {
+    /// It never returns. A look is forgotten unless another is asked for within `good_for`.
+    pub async fn watch(&self, bucket: &dyn Bucket, broker: &dyn LocalBroker, good_for: Duration) {
         let mut checkpoints = Checkpoints::default();
         loop {
-            self.is_wanted.notified().await;
+            if timeout(good_for, self.is_wanted.notified()).await.is_err() {
+                // Groups may come, or be rewound, before the next.
+                *self.seen() = Seen::default();
+                self.is_wanted.notified().await;
+            }
             let (catalog, mut bytes) = (broker.catalog(), 0);
             let read = checkpoints.read(bucket, broker, &catalog, &mut bytes).await;
             if read.is_ok() {

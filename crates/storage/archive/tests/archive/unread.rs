@@ -110,6 +110,48 @@ async fn a_deadline_holds_for_what_a_group_has_not_read_though_it_is_dated_ahead
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_round_that_comes_due_by_time_spares_a_group_that_came_after_the_last_look() {
+    for (setting, hours) in
+        [("max.compaction.lag.ms", "18000000"), ("delete.retention.ms", "14400000")]
+    {
+        let mut table = Table::new(1, 100, &[(setting, hours)]);
+        let _running = [table.cluster.maintenance(), table.cluster.compactor()];
+        let (partition, now) = (table.first(), table.cluster.wall().unwrap());
+        let update = |time| {
+            BatchBuilder::default().keyed_record(time, Some(b"key"), Some(&[0; 8]), &[]).build()
+        };
+        table.seal(5).await;
+        settle().await;
+        table.seal_batches(partition, &[update(now)]).await;
+        sleep(3 * HOUR).await;
+        let offset = table.cluster.now().history().sealed_end(partition);
+        table.seal_batches(partition, &[update(now + 3 * HOUR), update(now + 3 * HOUR)]).await;
+        commit_in(&mut table, SHARD, &[offset]).await;
+        let revision = table.cluster.now().history().revision(partition);
+        sleep(2 * HOUR).await;
+        assert!(table.cluster.now().history().revision(partition) > revision, "{setting}");
+        assert!(compacted_end(&table, partition) <= offset, "{setting}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_spared_that_would_count_toward_retention_bytes() {
+    let settings = [("cleanup.policy", "compact,delete"), ("retention.bytes", "100000000")];
+    let mut table = Table::new(1, 10, &settings);
+    let end = seal(&mut table, 5).await;
+    assert_eq!(compact_beside(&mut table, &[Offset(0)]).await, end);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deadline_spares_nothing_that_is_dated_further_ahead_than_is_now_allowed() {
+    let mut table = Table::new(1, 10, &[("max.compaction.lag.ms", "18000000")]);
+    let ahead = table.cluster.wall().unwrap() + 24 * HOUR;
+    let update = BatchBuilder::default().keyed_record(ahead, Some(b"key"), Some(&[0; 8]), &[]);
+    table.seal_batches(table.first(), &[update.build()]).await;
+    assert_eq!(compact_beside(&mut table, &[Offset(0)]).await, Offset(1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_round_goes_up_to_a_groups_offset_though_a_marker_lies_beyond_it() {
     let mut table = Table::new(1, 10, &[]);
     let (now, partition) = (table.cluster.wall().unwrap(), table.first());
