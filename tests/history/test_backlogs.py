@@ -79,7 +79,6 @@ def test_a_look_up_of_quiet_partitions_behind_a_backlog_deposes_nobody(start_clu
     assert term() < before + 2, "leaders were deposed"
 
 
-@pytest.mark.xfail(strict=False, run=False, raises=pytest.RaisesExc(AssertionError, match="it waits as long as they do"))
 def test_a_tiny_user_goes_before_many_who_each_send_a_hundred_times_as_much(start_cluster):
     def send_like_java(number, stop):
         """Each offers a third of a megabyte a second, with five requests in flight."""

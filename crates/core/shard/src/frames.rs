@@ -48,16 +48,16 @@ pub struct Framer {
 }
 
 impl Framer {
-    /// Each frame comes with the place of its first batch. None spans two flows, which do not leave the
-    /// queue together.
+    /// Each frame comes with the place of its first batch.
     pub fn frames<T>(
         &mut self,
         all: &[T],
         batch: impl Fn(&T) -> &Batch,
     ) -> Vec<(usize, Box<Frame>)> {
         let (mut frames, mut place) = (Vec::new(), 0);
-        for run in all.chunk_by(|one, next| batch(one).flow() == batch(next).flow()) {
-            let records = |it| batch(it).strip().records;
+        let records = |it| batch(it).strip().records;
+        while place < all.len() {
+            let run = first_run(&all[place..], &batch);
             let mut left: usize = run.iter().map(|it| records(it).len()).sum();
             let is_worthwhile = left >= SMALLEST;
             let mut first = 0;
@@ -77,6 +77,18 @@ impl Framer {
         }
         self.records.shrink_to(4 * ENOUGH);
         frames
+    }
+}
+
+/// Two flows leave a contended queue apart, so one that has enough for a frame shares none. Smaller ones
+/// share theirs, which stays whole unless users have to take turns.
+fn first_run<T>(all: &[T], batch: impl Fn(&T) -> &Batch) -> &[T] {
+    let is_small =
+        |run: &&[T]| run.iter().map(|it| batch(it).strip().records.len()).sum::<usize>() < SMALLEST;
+    let mut runs = all.chunk_by(|one, next| batch(one).flow() == batch(next).flow());
+    match runs.next().unwrap_or_default() {
+        first if first.len() == all.len() || !is_small(&first) => first,
+        first => &all[..first.len() + runs.take_while(is_small).map(<[T]>::len).sum::<usize>()],
     }
 }
 
@@ -161,9 +173,9 @@ mod tests {
 
     #[test]
     fn a_leader_compresses_nothing_of_a_large_run_that_stays_together() {
-        let heavy = Flow::heavy(UserKey::default(), false);
-        for (count, is_framed) in [(100, true), (3, false)] {
-            let batches = Vec::from_iter((0..count).map(|it| scan(it, heavy)));
+        for (count, users, is_framed) in [(100, 1, true), (3, 1, false), (100, 50, true)] {
+            let heavy = |it| Flow::heavy(UserKey::from_bits(it as u32 % users), false);
+            let batches = Vec::from_iter((0..count).map(|it| scan(it, heavy(it))));
             let (mut whole, mut end) = (WholeFrames::default(), 0);
             for (batch, framing) in batches.iter().zip(framings(&batches, 1)) {
                 let start = end;

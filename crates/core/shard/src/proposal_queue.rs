@@ -5,7 +5,8 @@
 //! while some wait for a row in the producers' table.
 //!
 //! Light users' batches go first. Heavy users take turns at what is left of each entry and of the
-//! log's room. No heavy batch overtakes a light one, which may be from the same connection.
+//! log's room. No heavy batch overtakes a light one, which may be from the same connection. While
+//! all that waits will fit in the next entry, turns decide nothing, and every batch counts as light.
 
 pub(crate) mod blocks;
 
@@ -95,6 +96,8 @@ pub struct ProposalQueue<T> {
     heavy: Pacing,
     light_writes_until: Moment,
     sealing_rate: SealingRate,
+    /// The log is so empty that nobody is slowed.
+    has_ample_room: bool,
     /// While sealing sets the pace.
     thinning: Option<Thinning>,
     /// When a batch first found no room, if none has been freed since, and how full the log last was.
@@ -273,6 +276,7 @@ impl<T> Default for ProposalQueue<T> {
             heavy: Pacing::FREE,
             light_writes_until: Moment::START,
             sealing_rate: SealingRate::default(),
+            has_ample_room: false,
             thinning: None,
             full: None,
             lacked_room_at: None,
@@ -287,6 +291,7 @@ impl<T> ProposalQueue<T> {
     /// Call it in every turn, also while nothing waits.
     pub fn note_fullness(&mut self, now: Moment, fullness: f64, quota: u64) {
         self.sealing_rate.note(now, fullness, quota);
+        self.has_ample_room = fullness <= RATE_COUNTS_FROM;
         self.thinning = self.stretch(fullness, quota).map(|stretch| {
             let mut thinning = self.thinning.take().unwrap_or_else(|| {
                 let mut thinning = Thinning::default();
@@ -319,6 +324,15 @@ impl<T> ProposalQueue<T> {
         // A retry ends its refusal, which must stand until the batches that wait have been judged by it.
         let has_one_waiting = thinning.has(pair) || self.held.pairs.contains(&pair);
         !has_one_waiting && self.refused.holds_back(now, to, batch, now)
+    }
+
+    /// Whether a leader may queue this batch as a light one. The batches of many users then stay in the order
+    /// in which they came, and so in their frames.
+    #[inline]
+    pub fn is_uncontended(&self, batch: &Batch) -> bool {
+        self.has_ample_room
+            && self.heavy_bytes + self.held.bytes == 0
+            && self.bytes + batch.bytes().len() <= ENTRY_BYTES
     }
 
     /// Gives the reply slot back if the queue is full.
@@ -979,6 +993,19 @@ mod tests {
         let entry = queue.pack(now, 0.0, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA));
         assert_eq!(entry.unwrap().slots[0], Flow::LIGHT);
         assert!(!queue.is_empty());
+    }
+
+    #[test]
+    fn users_take_turns_only_beyond_one_entry_or_when_the_log_is_short_of_room() {
+        let (mut queue, now) = (ProposalQueue::default(), Moment::START);
+        let [small, large] = [100, ENTRY_BYTES].map(|size| batch_in(heavy(), size));
+        for (fullness, is_uncontended) in [(0.6, false), (0.4, true)] {
+            queue.note_fullness(now, fullness, QUOTA);
+            assert_eq!(queue.is_uncontended(&small), is_uncontended);
+        }
+        assert!(!queue.is_uncontended(&large));
+        queue.push(now, PartitionId::default(), small.clone(), ()).unwrap();
+        assert!(!queue.is_uncontended(&small), "it would overtake its own line");
     }
 
     #[test]

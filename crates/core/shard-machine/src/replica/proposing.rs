@@ -12,7 +12,7 @@ use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::metrics::totals::Proposed;
 use weir_shard::{EntryFormat, Framing, Packed};
 use weir_types::timing::clients;
-use weir_types::{Batch, Moment, PartitionId, Ticket, assert_ascending, timing};
+use weir_types::{Batch, Flow, Moment, PartitionId, Ticket, assert_ascending, timing};
 
 use super::ShardReplica;
 use super::in_flight::OwnEntry;
@@ -50,13 +50,16 @@ impl ShardReplica {
         &mut self,
         now: Moment,
         to: PartitionId,
-        batch: Batch,
+        mut batch: Batch,
         slot: ReplySlot,
         framing: Framing,
     ) -> Result<(), (ReplySlot, Refusal)> {
         self.proposal_queue.release(to, &batch, &self.shard);
         if self.leader.is_some() && self.proposal_queue.turns_away(now, to, &batch) {
             return Err((slot, Refusal::LogFull));
+        }
+        if self.leader.is_some() && self.proposal_queue.is_uncontended(&batch) {
+            batch.set_flow(Flow::LIGHT);
         }
         let pushed = self.proposal_queue.push_framed(now, to, batch, slot, framing);
         pushed.map_err(|slot| (slot, Refusal::QueueFull))

@@ -52,7 +52,7 @@ struct Shared {
     /// No client thread locks it.
     books: Mutex<Books>,
     threads: AtomicUsize,
-    /// By direction: somebody is heavy, and all the light fit on one thread.
+    /// By direction: the light fit on one thread, and all users together do not.
     light_go_apart: [AtomicBool; 2],
 }
 
@@ -217,10 +217,10 @@ fn heavy_users(entries: &[Entry]) -> (HeavyUsers, [bool; 2]) {
             *rates.entry(entry.account.name.sharer()).or_default() += entry.rate.weight(direction);
         }
         let level = level::of(rates.values().copied());
-        let has_light = rates.values().any(|&rate| rate <= level);
         let light: f64 = rates.values().filter(|&&rate| rate <= level).sum();
+        light_go_apart[direction as usize] = rates.values().any(|&rate| rate <= level)
+            && (light..rates.values().sum()).contains(&FITS_ON_A_THREAD);
         for (name, _) in rates.into_iter().filter(|&(_, rate)| rate > level) {
-            light_go_apart[direction as usize] = has_light && light <= FITS_ON_A_THREAD;
             heavy.entry(name.into()).or_default()[direction as usize] = true;
         }
     }
@@ -237,7 +237,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn light_users_go_apart_only_beside_a_heavy_one_and_while_they_fit_on_a_thread() {
-        for (heavy_mb, light_mb, goes_apart) in [(0, 0, false), (500, 1, true), (500, 20, false)] {
+        for (heavy_mb, light_mb, goes_apart) in
+            [(0, 0, false), (2, 0, false), (500, 1, true), (500, 20, false)]
+        {
             let (accounts, limits) = (Accounts::default(), Arc::default());
             let users = ["a", "b"].map(|id| {
                 accounts.open(Name { user: None, client_id: id.into(), is_anonymous: false })
