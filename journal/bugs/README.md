@@ -187,6 +187,7 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [`weir consume --group --from end` skipped records between two runs](a-quiet-partition-under-weir-consume.md).
 - [A quota that only delays](a-quota-that-only-delays.md).
 - [Many small users all counted as light](many-light-users.md).
+- [A short timeout beat the quota](a-short-timeout-beat-the-quota.md).
 - [Slow commits cut a shard's rate](a-window-that-stayed-narrow.md).
 - [A batch overtook a refusal that no shard had heard of](a-refusal-that-no-shard-heard-of.md).
 - [A restore that lost nothing repeated input](a-restore-that-lost-nothing-repeated-input.md).

@@ -133,19 +133,23 @@ def test_what_is_used_at_one_end_of_a_cut_link_is_owed_at_the_other(start_cluste
             assert within(10, lambda: told_to_wait(other, 1000) > 10_000)
 
 
-@pytest.mark.xfail(
+GOES_AHEAD_UNPAID = pytest.mark.xfail(
     strict=True,
     raises=pytest.RaisesExc(AssertionError, match="it exceeds its rate"),
-    reason="a produce goes ahead after half of its timeout, whatever is owed",
+    reason="a produce goes ahead after half of a usual timeout, whatever is owed",
 )
-def test_a_producer_with_more_in_flight_than_its_timeout_covers_is_held_to_its_rate(start_cluster):
+
+
+@pytest.mark.parametrize("timeout_ms", [2000, pytest.param(10_000, marks=GOES_AHEAD_UNPAID)])
+def test_a_producer_with_more_in_flight_than_its_timeout_covers_is_held_to_its_rate(start_cluster, timeout_ms):
     cluster = start_cluster(brokers=1, shards=1)
     wire.create_topic(cluster.bootstrap, "scans")
     quota(cluster, "set --for-each-user producer_byte_rate=10000")
     data = [{"Name": "scans", "PartitionData": [{"Records": raw_kafka.batch(raw_kafka.record(bytes(100_000)))}]}]
     began = time.monotonic()
-    for _ in range(3):
-        wire.ask(cluster.bootstrap, "Produce", 9, TransactionalId=None, Acks=-1, TimeoutMs=2000, TopicData=data)
+    with wire.Link(cluster.bootstrap) as link:
+        for _ in range(3):
+            link.ask("Produce", 9, TransactionalId=None, Acks=-1, TimeoutMs=timeout_ms, TopicData=data)
     assert time.monotonic() - began > 19, "it exceeds its rate"
 
 

@@ -25,7 +25,9 @@ pub use account::Name;
 pub(crate) use account::{Account, Direction};
 use directory::{Directory, HeavyUsers};
 pub(crate) use quota::Ticket;
-pub(crate) use throttle::{LONGEST_HOLD_OF_A_FETCH, PlaceInLine, Reconnecting, Throttled};
+pub(crate) use throttle::{
+    LONGEST_HOLD_OF_A_FETCH, PlaceInLine, Reconnecting, Throttled, ToldToWait,
+};
 pub use usage::Usage;
 
 /// In one report. The rest go in a later one, as they come to be the furthest behind.

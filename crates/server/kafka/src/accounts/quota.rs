@@ -56,6 +56,8 @@ struct Balance {
     waiting_amount: f64,
     /// Each reader, and what is ahead of it, in the order of the line.
     kept_places: Vec<(u64, f64)>,
+    /// The latest time until which a producer that has hung up was told to wait.
+    wait_left_behind: Instant,
 }
 
 /// A request's place in the line.
@@ -82,6 +84,7 @@ impl Quota {
             waiting: 0,
             waiting_amount: 0.0,
             kept_places: Vec::new(),
+            wait_left_behind: paid_at,
         };
         Self { key, balance: balance.into() }
     }
@@ -143,6 +146,15 @@ impl Quota {
         let it = self.balance();
         let most = it.longest_wait_for(amount).min(MOST_OWED).max(it.time_for(amount));
         it.time_to_pay(it.charged).min(most)
+    }
+
+    pub(super) fn leave_wait_behind(&self, until: Instant) {
+        let left_behind = &mut self.balance().wait_left_behind;
+        *left_behind = until.max(*left_behind);
+    }
+
+    pub(super) fn wait_left_behind(&self) -> Instant {
+        self.balance().wait_left_behind
     }
 
     fn balance(&self) -> MutexGuard<'_, Balance> {

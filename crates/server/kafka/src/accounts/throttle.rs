@@ -3,10 +3,10 @@
 //! No rule can refuse nothing, bound every wait and hold any number of producers to a rate. Where they conflict,
 //! the rate gives way: see journal/bugs/a-quota-that-only-delays.md.
 //!
-//! Invariant: a quota refuses no produce or fetch, and holds none until its client gives up. An account without
-//! quotas pays one load for all of this.
+//! Invariant: a quota refuses no produce or fetch, and holds none until its client gives up, unless that client
+//! has a short timeout and has not waited as it was told to. An account without quotas pays one load for all of this.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use futures::future::{Either, LocalBoxFuture, join_all, select};
 use tokio::time::{Instant, timeout};
 use weir_catalog::{Catalog, Command, QuotaKind};
 
-use super::quota::Ticket;
+use super::quota::{Quota, Ticket};
 use super::{Account, Usage};
 use crate::api::Api;
 
@@ -35,6 +35,34 @@ pub type Throttled = LocalBoxFuture<'static, ()>;
 /// ever be served that are waiting at the moment when the debt is paid.
 #[derive(Default)]
 pub struct PlaceInLine(Cell<Option<Ticket>>);
+
+/// Until when a connection's producer was last told to wait. A short timeout spares it none of that. Nor does
+/// hanging up, which leaves the wait to the quota's new connections.
+#[derive(Default)]
+pub struct ToldToWait(RefCell<Option<(Instant, Arc<Quota>)>>);
+
+impl ToldToWait {
+    #[inline]
+    pub fn note(&self, account: &Account, throttle_millis: i32) {
+        if let Some(quota) = account.quota(QuotaKind::ProducerByteRate) {
+            let wait = Duration::from_millis(throttle_millis as u64);
+            self.0.replace(Some((Instant::now() + wait, quota)));
+        }
+    }
+
+    pub fn until(&self, account: &Account) -> Option<Instant> {
+        let own = self.0.borrow().as_ref().map(|&(until, _)| until);
+        own.or_else(|| Some(account.quota(QuotaKind::ProducerByteRate)?.wait_left_behind()))
+    }
+}
+
+impl Drop for ToldToWait {
+    fn drop(&mut self) {
+        if let Some((until, quota)) = self.0.take() {
+            quota.leave_wait_behind(until);
+        }
+    }
+}
 
 /// A reader that hangs up if its fetch gets no turn, so that its connection cannot keep its place.
 #[derive(Clone, Copy)]

@@ -19,7 +19,7 @@ use weir_group::CorrelationIds;
 use weir_node::View;
 use weir_types::{Offset, PartitionId, ShardId, Term, UserKey, Via, prefetch_whole};
 
-use crate::accounts::{Account, Accounts, Name, PlaceInLine};
+use crate::accounts::{Account, Accounts, Name, PlaceInLine, ToldToWait};
 use crate::api::Api;
 use crate::client::answered::Answered;
 use crate::client::awaited::Wait;
@@ -75,6 +75,7 @@ pub struct ProducerState {
     pub acknowledged: Acknowledged,
     pub behind_refusals: BehindRefusals,
     pub last_heard: LastHeard,
+    pub told_to_wait: ToldToWait,
     /// Its offsets may be late, and only a new connection can show that they are not: see `last_heard`.
     pub must_reconnect: Cell<bool>,
     /// The term in which this broker last served it as a transaction's coordinator.

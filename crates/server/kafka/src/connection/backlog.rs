@@ -11,8 +11,10 @@ use std::time::Duration;
 use tokio::time::{Instant, Sleep, sleep};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
-/// A quota holds produces for so long at most, or for half of their timeout if that is less.
+/// A quota holds produces for so long at most.
 const LONGEST_HOLD: Duration = Duration::from_secs(15);
+/// That of sarama, franz-go and kafka-go.
+const SHORTEST_DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A stock client has at most four requests behind the one that is held, of a megabyte unless it is told otherwise.
 /// librdkafka has as much as the sockets take, but waits for four such holds.
 const MOST_IN_FLIGHT: usize = 4_250_000;
@@ -49,13 +51,22 @@ impl Backlog {
     }
 
     /// How long a quota may hold the produce that has just been read. Requests that are in flight together share
-    /// one hold. A client that never lets the socket run empty is then held anew.
-    pub fn patience(&mut self, bytes: usize, timeout: Duration) -> Duration {
+    /// one hold. A client that never lets the socket run empty is then held anew. The hold takes half of the
+    /// `timeout`. One that is shorter than any client's default would let its client write at any rate, so it counts
+    /// only from the end of the wait that the client was told of. Kafka reads nothing until then either.
+    pub fn patience(
+        &mut self,
+        bytes: usize,
+        timeout: Duration,
+        told_until: Option<Instant>,
+    ) -> Duration {
         self.produces += 1;
         if self.overdue + 1 >= USUALLY_IN_FLIGHT && self.overdue_bytes + bytes > MOST_IN_FLIGHT {
             (self.held_since, self.overdue, self.overdue_bytes) = (Instant::now(), 0, 0);
         }
-        let left = (timeout / 2).min(LONGEST_HOLD).saturating_sub(self.held_since.elapsed());
+        let told = told_until.filter(|_| timeout < SHORTEST_DEFAULT_TIMEOUT);
+        let told = told.map_or(Duration::ZERO, |until| until - self.held_since);
+        let left = (told + timeout / 2).min(LONGEST_HOLD).saturating_sub(self.held_since.elapsed());
         if left.is_zero() {
             self.overdue += 1;
             self.overdue_bytes += bytes;

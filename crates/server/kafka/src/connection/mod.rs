@@ -366,10 +366,12 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 Checking::decode(frame, &view, &self.wire.spare_lists).map_err(malformed)?;
             self.wants_acks = checking.wants_acks();
             let patience = || {
-                self.backlog
-                    .as_mut()
-                    .unwrap_or(&mut Backlog::begin())
-                    .patience(bytes, checking.timeout())
+                let told_until = self.client.producer.told_to_wait.until(&self.client.account());
+                self.backlog.as_mut().unwrap_or(&mut Backlog::begin()).patience(
+                    bytes,
+                    checking.timeout(),
+                    told_until,
+                )
             };
             self.throttled =
                 self.client.account().throttle_produce(self.wire.thread, bytes, patience);

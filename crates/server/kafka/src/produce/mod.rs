@@ -44,6 +44,7 @@ pub use self::recent_topics::RecentTopics;
 use self::transactional::InTransaction;
 pub use self::waiting_users::WaitingUsers;
 use crate::accounts::Usage;
+use crate::api::Api;
 use crate::call::mismatched;
 use crate::client::Client;
 use crate::client::behind_refusals::{BehindRefusals, Verdict};
@@ -506,8 +507,11 @@ impl<B: Backend> Producing<B> {
         let has_failed = || {
             results.iter().filter(|result| result.is_ok()).count() < self.request.lists.parts.len()
         };
+        let (account, produced) = (client.account(), || self.request.batch_bytes());
+        let throttle_millis = account.throttle_millis(wire.thread, Api::Produce, produced);
+        client.producer.told_to_wait.note(&account, throttle_millis);
         if self.request.acks != 0 {
-            self.request.respond(&results, wire, client, out);
+            self.request.respond(&results, wire, client, throttle_millis, out);
         } else if has_failed() {
             return Poll::Ready(Err(Closed::UnacknowledgedProduceFailed));
         }

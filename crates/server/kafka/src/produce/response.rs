@@ -26,6 +26,7 @@ impl Produce {
         results: &[Result<Appended, Refusal>],
         wire: &Wire<B>,
         client: &Client,
+        throttle_millis: i32,
         out: &mut Vec<u8>,
     ) {
         if self.is_from_kafkajs {
@@ -75,9 +76,7 @@ impl Produce {
             }
             writer.end_struct();
         }
-        writer.i32(
-            client.account().throttle_millis(wire.thread, Api::Produce, || self.batch_bytes()),
-        );
+        writer.i32(throttle_millis);
         hints.end_response(&mut writer);
         let size = out.len() - start;
         put_size(&mut out[start..], size);

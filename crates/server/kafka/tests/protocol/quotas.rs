@@ -167,6 +167,34 @@ async fn a_quota_holds_for_the_cluster_wherever_its_clients_send_and_whatever_th
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn a_short_timeout_is_no_way_round_a_quota() {
+    for (manner, acks) in
+        [(Manner::Waits, -1), (Manner::Ignores, -1), (Manner::Reconnects, -1), (Manner::Ignores, 0)]
+    {
+        let (cluster, began) = (Cluster::with_quota(SIZE as f64).await, Instant::now());
+        let request = produce(&[("scans", 0, batch(SIZE))]).with_timeout_ms(10).with_acks(acks);
+        let mut client = Client::on(&cluster.brokers[0]);
+        for sent in 1..=40 {
+            if acks == 0 {
+                client.send(&request, 9).await;
+                while cluster.fake.batches_taken.get() < sent {
+                    sleep(Duration::from_millis(10)).await;
+                }
+                continue;
+            }
+            let told = client.call(&request, 9).await.throttle_time_ms;
+            match manner {
+                Manner::Waits => sleep(Duration::from_millis(told as u64)).await,
+                Manner::Ignores => {}
+                Manner::Reconnects => client = Client::on(&cluster.brokers[0]),
+            }
+        }
+        let seconds = began.elapsed().as_secs();
+        assert!((38..=40).contains(&seconds), "{manner:?} with acks={acks}: {seconds} s");
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn a_debt_awaits_its_client_at_a_broker_that_has_never_seen_it() {
     let (cluster, began) = (Cluster::with_quota(10_000.0).await, Instant::now());
     send(&mut Client::on(&cluster.brokers[0]), SIZE).await;
