@@ -1,7 +1,5 @@
 # A flood of tiny produces takes more memory than it is charged, and deposes its leader as it hangs up
 
-This bug is open, and has no test in the repository.
-
 **How it showed.** A tester sent one-record transactional batches on 100 connections for 4 s, without waiting for answers, to three brokers with `memory = "256MiB"`.
 Version 7 had an election in 2 of 12 runs, and a peak of 610 to 730 MiB. Version 6 had none in 12, and 220 to 510 MiB. It looked like a regression in transactions.
 
@@ -33,8 +31,19 @@ A request of one batch is charged its frame and 704 bytes, and takes more:
 With four threads, the stated bounds and `memory` add up to about 1,300 MiB. The runs with 100 connections stayed well within that. Before any connection had closed, one with 400 had reached 1,778 MiB, and one with 1,000 had reached 2,061 MiB.
 The budget should cap the memory at a multiple of the bound, but no run was long enough to show where.
 
-**What is left to try.** None of this has been built.
+**Fix.**
 
-- Bound the number of produces that a user has in flight, as well as their bytes. A shorter queue would help both the memory and the stall.
-- Mark withdrawn requests, and refuse their batches as they leave the queue. Merely putting off the sweep until the poll is not safe as it stands: a router uses a ticket again once it is answered, so a late sweep could refuse another request's batch.
-- Give a transactional message only the room that it needs. That is one line, but plain floods pass the bound too.
+- A shard collects a turn's withdrawals, and looks at its queue once for all of them. A router may use a ticket again meanwhile, so a later produce takes its ticket out of that set.
+- A thread has at most 65,536 batches under way, and a connection as many as are left. A first version counted requests, and a flood with 500 batches in each still took 1,416 MiB.
+- The shard's queue counts what it keeps for each batch, and a transactional message has only the room that it needs.
+
+These are the leader's peaks in MiB, with 400 connections for 4 s, four client threads and `memory = "256MiB"`. They include the millions of batches that were acknowledged meanwhile. The later build was a debug build.
+
+| batches in a request | before | after |
+|---|---|---|
+| 1 | 1,293, 812, 934 | 537 |
+| 500 | 1,435\*, 1,483\* | 675 |
+
+**Tests.** `a_thread_has_few_tiny_produces_under_way_and_a_newcomers_are_among_them` and `a_turns_withdrawals_go_together_and_spare_the_request_that_has_taken_over_a_ticket`. No test runs the whole flood.
+
+**Cost.** Beside such a flood on its thread, a connection has fewer requests in flight. A thread's 256 MiB for the bytes of requests are still besides `memory`.

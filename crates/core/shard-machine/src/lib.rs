@@ -42,6 +42,7 @@ mod traffic;
 mod transactions;
 mod turn;
 mod uploader;
+mod withdrawals;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -72,6 +73,7 @@ use self::proxy::Proxying;
 use self::replica::ShardReplica;
 use self::revival::Revivals;
 use self::turn::Turn;
+use self::withdrawals::Withdrawals;
 
 /// In batches.
 const PREFETCH_AHEAD: usize = 8;
@@ -82,6 +84,7 @@ pub struct ShardMachine {
     commits: Commits,
     forwarding: Forwarding,
     proxying: Proxying,
+    withdrawals: Withdrawals,
     revivals: Revivals,
     /// The one whose proof the node is trying to claim.
     clean_stop: Option<CleanStop>,
@@ -118,6 +121,7 @@ impl ShardMachine {
             commits,
             forwarding: Forwarding::default(),
             proxying: Proxying::default(),
+            withdrawals: Withdrawals::default(),
             revivals: Revivals::default(),
             clean_stop: None,
             housekeeping_at: now,
@@ -322,15 +326,17 @@ impl Machine for ShardMachine {
             return;
         }
         match (event, &mut self.placement.replica) {
-            (ShardEvent::Produce(produce), _) => self.produce(now, produce),
+            (ShardEvent::Produce(produce), _) => {
+                self.withdrawals.spare(&produce);
+                self.produce(now, produce)
+            }
             (ShardEvent::Tick(pace), Some(replica)) => replica.tick(now, pace),
             (ShardEvent::ProduceInTransaction(produce), _) => {
                 let (from, produce, since) = *produce;
+                self.withdrawals.spare(&produce);
                 self.produce_in_transaction(now, from, produce, since)
             }
-            (ShardEvent::Withdraw(requests), Some(replica)) => {
-                replica.withdraw(&mut self.around.turn(now), &requests)
-            }
+            (ShardEvent::Withdraw(requests), _) => self.withdrawals.add(requests),
             (ShardEvent::Transaction(ticket, request), _) => {
                 self.transaction(now, ticket, *request)
             }
@@ -410,6 +416,11 @@ impl Machine for ShardMachine {
             self.answer_forwarded();
             self.answer_proxies(now);
             return &mut self.around.out.outbox;
+        }
+        if let (Some(requests), Some(replica)) =
+            (self.withdrawals.take(), &mut self.placement.replica)
+        {
+            replica.withdraw(&mut self.around.turn(now), &requests);
         }
         let mut is_due = false;
         if now >= self.housekeeping_at {

@@ -83,8 +83,8 @@ pub struct ProposalQueue<T> {
     bytes: usize,
     /// Of those bytes.
     heavy_bytes: usize,
-    /// Beside those bytes.
-    frames_memory: usize,
+    /// The memory that they take beside those bytes.
+    overhead: usize,
     /// The flow in which a producer that reuses sequences may still have a batch waiting, and since when.
     reusers: BTreeMap<ProducerId, (Flow, Moment)>,
     held: Held<T>,
@@ -204,6 +204,10 @@ impl<T> Waiting<T> {
         self.batch.bytes().len()
     }
 
+    fn overhead(&self) -> usize {
+        size_of::<Self>() + self.framing.memory()
+    }
+
     fn is_pipelined(&self) -> bool {
         self.pair().is_some_and(|(_, id)| id.pipelining() == Pipelining::Several)
     }
@@ -267,7 +271,7 @@ impl<T> Default for ProposalQueue<T> {
             queue: FairQueue::default(),
             bytes: 0,
             heavy_bytes: 0,
-            frames_memory: 0,
+            overhead: 0,
             reusers: BTreeMap::new(),
             held: Held::none(),
             transacting: BTreeSet::new(),
@@ -351,7 +355,7 @@ impl<T> ProposalQueue<T> {
         framing: Framing,
     ) -> Result<(), T> {
         let most = if batch.flow().is_light() { QUEUE_BYTES } else { HEAVY_QUEUE_BYTES };
-        if self.bytes + self.frames_memory + batch.bytes().len() > most {
+        if self.bytes + self.overhead + batch.bytes().len() > most {
             self.refused.add(now, to, &batch);
             return Err(slot);
         }
@@ -399,7 +403,7 @@ impl<T> ProposalQueue<T> {
         }
         self.has_new_batches = true;
         self.bytes += waiting.size();
-        self.frames_memory += waiting.framing.memory();
+        self.overhead += waiting.overhead();
         self.heavy_bytes += if waiting.flow().is_light() { 0 } else { waiting.size() };
     }
 
@@ -409,7 +413,7 @@ impl<T> ProposalQueue<T> {
             waiting.pair().inspect(|&pair| thinning.count_out(pair, waiting.size()));
         }
         self.bytes -= waiting.size();
-        self.frames_memory -= waiting.framing.memory();
+        self.overhead -= waiting.overhead();
         self.heavy_bytes -= if waiting.flow().is_light() { 0 } else { waiting.size() };
     }
 

@@ -184,6 +184,7 @@ pub struct Wire<B> {
     /// Connections that have used up a turn wait here for their next, and one goes between two looks at the
     /// sockets. So any other connection waits for one such turn, and not for one of each.
     line_for_turns: tokio::sync::Mutex<()>,
+    batches_under_way: std::cell::Cell<usize>,
 }
 
 impl<B: Backend> Wire<B> {
@@ -223,6 +224,7 @@ impl<B: Backend> Wire<B> {
             meters: config.meters.for_a_thread(),
             thread: config.accounts.next_thread(),
             line_for_turns: Default::default(),
+            batches_under_way: Default::default(),
             config,
         })
     }

@@ -111,7 +111,9 @@ impl<T> Router<T> {
             Request::ProduceInTransaction(transactor, mut batches, times) => {
                 let plain = std::mem::take(&mut self.produces);
                 self.route_batches(key, catalog, &mut batches, Vec::new());
-                for (shard, produce) in std::mem::replace(&mut self.produces, plain) {
+                for (shard, mut produce) in std::mem::replace(&mut self.produces, plain) {
+                    // No other request will join it.
+                    produce.batches.shrink_to_fit();
                     let produce = Box::new((transactor.clone(), produce, times));
                     self.mail.push(ShardEvent::ProduceInTransaction(produce).to(shard));
                 }

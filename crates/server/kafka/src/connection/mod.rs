@@ -11,6 +11,7 @@
 
 mod arrival;
 mod backlog;
+mod batches;
 mod flow;
 mod inbox;
 mod liveness;
@@ -50,6 +51,7 @@ use crate::quirks::unsent_offsets::UnsentOffsets;
 use crate::transactions::newest_connections::Purpose;
 use crate::{Backend, Closed, Kernel, Wire};
 use backlog::Backlog;
+use batches::BatchesUnderWay;
 use inbox::Inbox;
 use liveness::Liveness;
 use machine::{ConnectionMachine, Ending, Kind, READ_AHEAD_OF_OTHERS};
@@ -85,6 +87,7 @@ struct Connection<'a, B: Backend, S> {
     wants_acks: bool,
     /// It keeps each request with when that reached the socket.
     machine: ConnectionMachine<(Queued<'a, B>, Instant)>,
+    batches: BatchesUnderWay<'a>,
     response_queue: ResponseQueue,
     liveness: Liveness,
     belongs_here: &'a dyn Fn(ThreadWish) -> bool,
@@ -105,7 +108,8 @@ struct Connection<'a, B: Backend, S> {
 
 #[expect(clippy::large_enum_variant, reason = "nearly all are produces, which a box would slow")]
 enum Queued<'a, B: Backend> {
-    Produce(Producing<B>),
+    /// With the number of its batches.
+    Produce(Producing<B>, usize),
     /// Does nothing until it is polled, which happens only at the front of the queue.
     Other(Running<'a>),
 }
@@ -136,6 +140,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             backlog: None,
             wants_acks: false,
             machine: ConnectionMachine::new(wire.config.connection_bytes, role),
+            batches: BatchesUnderWay::among(&wire.batches_under_way),
             response_queue: ResponseQueue::default(),
             liveness,
             belongs_here,
@@ -224,7 +229,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         self.client.warm_up();
         prefetch_whole(self.belongs_here);
         self.response_queue.warm_up();
-        if let Some((Queued::Produce(produce), _)) = self.machine.oldest() {
+        if let Some((Queued::Produce(produce, _), _)) = self.machine.oldest() {
             produce.warm_up();
         }
     }
@@ -326,7 +331,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             self.check(*checking, turn_is_over)?;
             busy = true;
         }
-        while self.machine.takes_more() && self.stays_for_the_next() {
+        while self.takes_more() && self.stays_for_the_next() {
             // The first request always goes through.
             if busy && turn_is_over() {
                 break;
@@ -424,12 +429,16 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 let newest = &self.wire.config.newest_connections;
                 newest.admit(producer, Purpose::Records, self.client.connection)?;
             }
-            account.count(self.wire.thread, checking.usage());
+            let usage = checking.usage();
+            account.count(self.wire.thread, usage);
+            let batches = usage.batches as usize;
+            self.batches.begin(batches);
             let came_at = self.throttled_until.max(self.last_came_at);
             self.wire.meters.tally().read_a_produce(self.turn_began - came_at);
             let bytes = checking.bytes();
             let held = self.backlog.as_ref().map(Backlog::since);
-            let produce = Queued::Produce(checking.submit(self.wire, self.client, flow, held));
+            let produce = checking.submit(self.wire, self.client, flow, held);
+            let produce = Queued::Produce(produce, batches);
             self.machine.begin(Kind::Produce, bytes, (produce, self.last_came_at));
         } else {
             checking.keep();
@@ -472,11 +481,14 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 break;
             }
             self.tables_may_have_changed |=
-                !matches!(request, Queued::Produce(it) if !it.is_remembered());
+                !matches!(request, Queued::Produce(it, _) if !it.is_remembered());
             let answered = match request {
-                Queued::Produce(produce) => {
+                Queued::Produce(produce, batches) => {
                     let took = self.turn_began - self.throttled_until.max(*came_at);
-                    produce.poll(cx, self.wire, self.client, took, self.response_queue.open())?
+                    let out = self.response_queue.open();
+                    produce
+                        .poll(cx, self.wire, self.client, took, out)?
+                        .map(|()| self.batches.end(*batches))
                 }
                 Queued::Other(..) if busy && turn_is_over() => break,
                 // The responses before it are sent first.
@@ -523,6 +535,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         Ok(busy)
     }
 
+    fn takes_more(&self) -> bool {
+        self.machine.takes_more() && self.batches.has_room()
+    }
+
     fn book_memory(&mut self) {
         self.share.book(self.machine.claim(self.inbox.bytes()));
     }
@@ -560,7 +576,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     /// `None` if it has no room.
     fn read(&mut self, cx: &mut Context) -> Result<Option<Poll<usize>>, Closed> {
         self.book_memory();
-        if !self.machine.takes_more() || self.inbox.has_frame()? {
+        if !self.takes_more() || self.inbox.has_frame()? {
             return Ok(None);
         }
         let missing = self.inbox.missing();

@@ -52,6 +52,25 @@ async fn floods_are_held_to_the_limits_and_small_requests_still_get_through() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn a_thread_has_few_tiny_produces_under_way_and_a_newcomers_are_among_them() {
+    let fake = Fake::by_hand();
+    let wire = Wire::new(fake.clone(), WireConfig::default());
+    let tiny = frame(&produce(&[("scans", 0, batch(1))]), 9, 0);
+    let mut floods = Vec::from_iter((0..100).map(|_| Client::on(&wire)));
+    for client in &mut floods {
+        client.write(&tiny.repeat(400)).await;
+    }
+    sleep(Duration::from_secs(1)).await;
+    let under_way = fake.asked.borrow().len();
+    assert!((15_000..18_000).contains(&under_way), "{under_way}");
+
+    let mut newcomer = Client::on(&wire);
+    newcomer.write(&tiny.repeat(5)).await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(fake.asked.borrow().len(), under_way + 5);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn large_requests_that_together_exceed_the_limit_do_not_wait_for_each_other() {
     let fake = Fake::new();
     let (wire, request) = (tight(&fake), produce(&[("scans", 0, batch(1_000_000))]));
