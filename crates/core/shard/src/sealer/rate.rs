@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use weir_types::Moment;
 
-/// A log that is fuller has a backlog. The rate is that of the last so much of its quota.
+/// A log that is fuller has a backlog.
 const BACKLOG_FROM: f64 = 0.25;
 const MOST_RELEASES: usize = 64;
 /// Sealing has stopped after so many times its longest pause of late, and no sooner than the next.
@@ -46,7 +46,8 @@ impl SealingRate {
             return;
         }
         self.releases.push_back((now, freed));
-        while self.releases.len() > MOST_RELEASES || self.freed_after(1) >= backlog {
+        // Ranges that share a narrow bucket land together. Less than a whole quota might be one such burst.
+        while self.releases.len() > MOST_RELEASES || self.freed_after(1) >= quota as f64 {
             self.releases.pop_front();
         }
         let pauses = self.releases.iter().zip(self.releases.iter().skip(1)).map(|(a, b)| b.0 - a.0);
@@ -68,6 +69,21 @@ impl SealingRate {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn ranges_that_land_together_do_not_pass_for_a_quick_bucket() {
+        let (mut rate, mut now) = (SealingRate::default(), Moment::START);
+        for burst in 0..10 {
+            now = now + Duration::from_secs(9);
+            for left in (7..=13).rev() {
+                now = now + Duration::from_millis(100);
+                rate.note(now, f64::from(left) / 16.0, 16_000);
+                // Six ranges of 1,000 bytes land in each 9.7 s.
+                let measured = rate.get().unwrap_or_default();
+                assert!(burst < 4 || (500.0..900.0).contains(&measured), "{measured}");
+            }
+        }
+    }
 
     #[test]
     fn a_log_without_a_quota_has_no_rate() {
