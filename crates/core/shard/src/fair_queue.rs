@@ -1,6 +1,6 @@
 //! A queue in which light users go first, and heavy ones take turns (deficit round robin).
 //!
-//! Invariant: the items of one line leave in the order in which they came.
+//! Invariant: the items of one line leave in the order in which they came, but for those that are inserted.
 
 use std::collections::VecDeque;
 
@@ -39,6 +39,12 @@ impl<T: Queued> FairQueue<T> {
     #[inline]
     pub fn push_back(&mut self, item: T) {
         self.line_of(item.flow()).push_back(item);
+    }
+
+    /// Puts it in its line, behind the first items, which are those that `stay_ahead`.
+    pub fn insert(&mut self, item: T, stay_ahead: impl Fn(&T) -> bool) {
+        let line = self.line_of(item.flow());
+        line.insert(line.partition_point(stay_ahead), item);
     }
 
     pub fn push_front(&mut self, item: T) {

@@ -59,6 +59,9 @@ const LEAD_OF_THE_LIGHT: f64 = 4.0;
 /// At that rate, a queue that would take longer is thinned.
 const THIN_FROM: Duration = Duration::from_millis(250);
 
+/// For overdue batches behind retries.
+const SEARCH_EVERY: Duration = Duration::from_millis(100);
+
 /// The last of the log's room is kept from heavy users, so that the light are refused last. Little is
 /// kept for light users who are not writing, or it would lie idle through an outage.
 const KEPT_FOR_BUSY_LIGHT: f64 = 0.03;
@@ -100,6 +103,10 @@ pub struct ProposalQueue<T> {
     has_ample_room: bool,
     /// While sealing sets the pace.
     thinning: Option<Thinning>,
+    /// When a retry last took its place ahead of batches that have waited longer.
+    retry_came_at: Option<Moment>,
+    /// When the whole queue is next searched for those.
+    search_at: Moment,
     /// When a batch first found no room, if none has been freed since, and how full the log last was.
     full: Option<(Moment, f64)>,
     /// When a batch last waited for room in the log, or for the rate of sealing.
@@ -137,6 +144,8 @@ struct Waiting<T> {
     framing: Framing,
     slot: T,
     since: Moment,
+    /// When its first attempt came, if that has kept its place. Each line is in this order.
+    first_came: Moment,
     /// When it was first held for want of a row.
     held_since: Option<Moment>,
 }
@@ -208,8 +217,8 @@ impl<T> Waiting<T> {
         size_of::<Self>() + self.framing.memory()
     }
 
-    fn is_pipelined(&self) -> bool {
-        self.pair().is_some_and(|(_, id)| id.pipelining() == Pipelining::Several)
+    fn pipelining_pair(&self) -> Option<Pair> {
+        self.pair().filter(|(_, id)| id.pipelining() == Pipelining::Several)
     }
 
     fn pair(&self) -> Option<Pair> {
@@ -282,6 +291,8 @@ impl<T> Default for ProposalQueue<T> {
             sealing_rate: SealingRate::default(),
             has_ample_room: false,
             thinning: None,
+            retry_came_at: None,
+            search_at: Moment::START,
             full: None,
             lacked_room_at: None,
             has_new_batches: false,
@@ -365,13 +376,31 @@ impl<T> ProposalQueue<T> {
         if batch.view().is_transactional() {
             self.transacting.extend(batch.view().sequence().map(|it| it.producer));
         }
-        let mut waiting =
-            Waiting { partition: to, batch, framing, slot, since: now, held_since: None };
+        let mut waiting = Waiting {
+            partition: to,
+            batch,
+            framing,
+            slot,
+            since: now,
+            first_came: now,
+            held_since: None,
+        };
         if waiting.batch.fingerprint().is_some_and(|it| it.reuse().is_some()) {
             self.keep_to_one_flow(&mut waiting);
         }
+        let place = self
+            .thinning
+            .as_mut()
+            .and_then(|it| it.take_place(now, waiting.flow().line(), waiting.pipelining_pair()));
         self.count_in(&waiting);
-        self.queue.push_back(waiting);
+        match place {
+            None => self.queue.push_back(waiting),
+            Some(first_came) => {
+                self.retry_came_at = Some(now);
+                let retry = Waiting { first_came, ..waiting };
+                self.queue.insert(retry, |it| it.first_came <= first_came);
+            }
+        }
         Ok(())
     }
 
@@ -381,7 +410,7 @@ impl<T> ProposalQueue<T> {
     fn keep_to_one_flow(&mut self, waiting: &mut Waiting<T>) {
         let Some((_, id)) = waiting.pair() else { return };
         let may_wait = |&(flow, since): &(Flow, Moment)| {
-            self.queue.heads().any(|it| it.flow().line() == flow.line() && it.since <= since)
+            self.queue.heads().any(|it| it.flow().line() == flow.line() && it.first_came <= since)
         };
         if let Some(&(flow, _)) = self.reusers.get(&id).filter(|it| may_wait(it)) {
             waiting.batch.set_flow(flow);
@@ -431,9 +460,9 @@ impl<T> ProposalQueue<T> {
                 let line = waiting.flow().line();
                 let head = self.queue.heads().find(|it| it.flow().line() == line);
                 // Its wait so far was not for the log, nor for this machine.
-                let since = head.map_or(now, |it| it.since);
+                let (since, first_came) = head.map_or((now, now), |it| (it.since, it.first_came));
                 self.count_in(&waiting);
-                self.queue.push_front(Waiting { since, ..waiting });
+                self.queue.push_front(Waiting { since, first_came, ..waiting });
             }
         }
     }
@@ -622,8 +651,7 @@ impl<T> ProposalQueue<T> {
     /// Has a batch wait for a row. Gives its reply slot back if it is refused instead.
     #[cold]
     fn hold(&mut self, now: Moment, waiting: Waiting<T>) -> Option<T> {
-        let id =
-            waiting.pair().map(|(_, id)| id).filter(|id| id.pipelining() == Pipelining::Several);
+        let id = waiting.pipelining_pair().map(|(_, id)| id);
         let last_refusal = id.and_then(|id| self.refused_a_row.get(&id));
         let is_retrying = last_refusal.is_some_and(|&at| now - at < WAIT_FOR_A_ROW);
         let refused = self.held.push(
@@ -660,10 +688,20 @@ impl<T> ProposalQueue<T> {
 
     /// Gives up on the batches that have waited for `patience` or longer.
     pub fn expire(&mut self, now: Moment, patience: Duration) -> impl Iterator<Item = T> {
-        std::iter::from_fn(move || {
-            let expired = self.queue.pop_head_if(|waiting| now - waiting.since >= patience)?;
-            Some(self.refuse(now, expired))
-        })
+        let is_due = move |waiting: &Waiting<T>| now - waiting.since >= patience;
+        let mut expired = Vec::from_iter(std::iter::from_fn(|| self.queue.pop_head_if(is_due)));
+        if self.retry_came_at.is_some() && now >= self.search_at {
+            self.search_at = now + SEARCH_EVERY;
+            self.retry_came_at.take_if(|at| now - *at >= patience);
+            expired.extend(self.queue.take_all(is_due));
+        }
+        let refused = expired.into_iter().map(|waiting| {
+            if let (Some(thinning), Some(pair)) = (&mut self.thinning, waiting.pipelining_pair()) {
+                thinning.keep_place(pair, waiting.first_came);
+            }
+            self.refuse(now, waiting)
+        });
+        Vec::from_iter(refused).into_iter()
     }
 
     /// Call when nothing could be packed. Once the log has been full for `patience`, this gives up on the
@@ -686,7 +724,9 @@ impl<T> ProposalQueue<T> {
         {
             return Vec::new();
         }
-        self.refuse_all(now, |it| it.is_pipelined() && (is_light || !it.flow().is_light()))
+        self.refuse_all(now, |it| {
+            it.pipelining_pair().is_some() && (is_light || !it.flow().is_light())
+        })
     }
 
     /// Gives up on the batches for which nobody waits any more.
@@ -729,6 +769,7 @@ impl<T> ProposalQueue<T> {
 
 #[cfg(test)]
 mod tests {
+    use rand::prelude::*;
     use weir_types::{BatchBuilder, ProducerId, Reuse, Sequence, Timestamp, UserKey};
 
     use super::*;
@@ -840,6 +881,52 @@ mod tests {
         offer(&mut queue, 3, 0);
         let packed = queue.pack(at(3), 0.75, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA));
         assert_eq!(packed.map(|it| (it.slots, it.behind_refusals)), Some((vec![0], vec![1])));
+    }
+
+    #[test]
+    fn behind_a_narrow_bucket_each_producer_is_served_once_in_a_round_that_outlasts_its_wait() {
+        const PRODUCERS: u64 = 600;
+        let (mut queue, start) = behind_a_narrow_bucket();
+        let (mut served_at, mut longest) = (vec![start; PRODUCERS as usize], Duration::ZERO);
+        let (mut due, mut dice) = (Vec::from_iter(0..PRODUCERS), StdRng::seed_from_u64(1));
+        for now in (0..1200).map(|it| start + Duration::from_millis(50 * it)) {
+            due.shuffle(&mut dice);
+            for id in due.drain(..) {
+                let sequence = Sequence { producer: ProducerId(id), epoch: 0, first: 0 };
+                let batch = BatchBuilder::default().sequence(sequence);
+                let batch = batch.record(Timestamp(0), &[0; 50_000]).build();
+                assert!(!queue.turns_away(now, PartitionId::default(), &batch));
+                queue.push(now, PartitionId::default(), batch, id).unwrap();
+            }
+            let entry = queue.pack(now, 0.75, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA));
+            for id in entry.into_iter().flat_map(|it| it.slots) {
+                served_at[id as usize] = now;
+                due.push(id);
+            }
+            due.extend(queue.expire(now, Duration::from_secs(3)));
+            longest = longest.max(now - *served_at.iter().min().unwrap());
+        }
+        // A round takes about 10 s.
+        assert!(longest < Duration::from_secs(13), "{longest:?}");
+    }
+
+    #[test]
+    fn behind_a_narrow_bucket_a_retry_passes_only_batches_that_can_keep_their_places() {
+        let (mut queue, start) = behind_a_narrow_bucket();
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let push = |queue: &mut ProposalQueue<_>, seconds, id: Option<u64>| {
+            let sequence = id.map(|id| Sequence { producer: ProducerId(id), epoch: 0, first: 0 });
+            let batch = sequence.into_iter().fold(BatchBuilder::default(), BatchBuilder::sequence);
+            let batch = batch.record(Timestamp(0), b"").build();
+            queue.push(at(seconds), PartitionId::default(), batch, id).unwrap();
+        };
+        push(&mut queue, 0, Some(7));
+        push(&mut queue, 1, None);
+        push(&mut queue, 2, Some(8));
+        assert!(queue.expire(at(3), Duration::from_secs(3)).eq([Some(7)]));
+        push(&mut queue, 3, Some(7));
+        assert!(queue.queue.iter().map(|it| it.slot).eq([None, Some(7), Some(8)]));
+        assert!(queue.expire(at(5), Duration::from_secs(3)).eq([None, Some(8)]));
     }
 
     #[test]
