@@ -188,6 +188,7 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [A quota that only delays](a-quota-that-only-delays.md).
 - [Many small users all counted as light](many-light-users.md).
 - [A short timeout beat the quota](a-short-timeout-beat-the-quota.md).
+- [A narrow bucket slowed producers in bursts, and served partitions by luck](bursts-behind-a-narrow-bucket.md).
 - [Slow commits cut a shard's rate](a-window-that-stayed-narrow.md).
 - [A batch overtook a refusal that no shard had heard of](a-refusal-that-no-shard-heard-of.md).
 - [A restore that lost nothing repeated input](a-restore-that-lost-nothing-repeated-input.md).

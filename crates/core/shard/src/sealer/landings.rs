@@ -31,22 +31,39 @@ impl Landings {
     pub fn note(&mut self, now: Moment, due: Moment, bytes: u64) {
         self.long = if now > due + NARROW_FROM { self.long.saturating_add(1) } else { 0 };
         self.recent.retain(|&(at, _)| now - at < IN_FLIGHT_FOR);
-        self.recent.push_back((now, bytes));
+        // Otherwise one quick upload would let as many go at once as had just proved too many.
+        if !self.is_narrow() {
+            self.recent.push_back((now, bytes));
+        }
     }
 
     /// Whether `more` bytes may join those that are `under_way`.
     pub fn allow(&self, now: Moment, under_way: u64, more: u64) -> bool {
-        if self.long >= 2 {
+        if self.is_narrow() {
             return under_way + more <= LEAST_UPLOAD_MEMORY;
         }
         let lately = self.recent.iter().filter(|it| now - it.0 < IN_FLIGHT_FOR);
         under_way <= LEAST_UPLOAD_MEMORY || under_way + more / 2 <= lately.map(|it| it.1).sum()
+    }
+
+    fn is_narrow(&self) -> bool {
+        self.long >= 2
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_burst_that_was_too_much_for_the_bucket_is_not_repeated_after_one_quick_upload() {
+        const RANGE: u64 = 16 << 20;
+        let (mut landings, at) =
+            (Landings::default(), |it| Moment::START + Duration::from_secs(it));
+        (0..7).for_each(|_| landings.note(at(10), at(0), RANGE));
+        landings.note(at(12), at(10), RANGE);
+        assert!(!landings.allow(at(12), 2 * RANGE, RANGE));
+    }
 
     #[test]
     fn ranges_that_land_together_are_replaced_together_only_if_the_bucket_was_not_narrow() {
