@@ -40,3 +40,18 @@ These are single runs of `scripts/bench --brokers 3 --beside neighbours/light ne
 
 So on hardware that thin, a flood without a quota costs its neighbours a second. The flood on the disks also moved up to three leads, in six runs of seven, where it had moved none in four.
 In the three runs whose logs we read, that came as the flood ended, when one disk still had its backlog and the others had none.
+
+These are from a quiet machine of 32 cores, with the two builds in turn. The neighbours are `weir bench neighbours --duration 2s` on three brokers and one shard.
+
+| | with the window | fixed |
+|---|---|---|
+| `production`: ack p99, ms | not run | 22.6, 20.5, 20.7 |
+| `production-beside-light`: ack p99, ms | 32.6, 19.6, 29.5 | 20.9, 21.2, 19.2 |
+| there, brokers' cores | 16.6, 17.0, 17.0 | 16.7, 17.1, 16.8 |
+| a light producer's p99 beside a backfill, ms | 19.0, 16.9, 14.8 | 19.4, 17.2, 22.4 |
+| the backfill alone, MB/s | 718, 754, 700 | 1,322, 1,265, 1,245 |
+| a light producer's p99 beside tiny records, ms | 4.4, 3.9, 4.8 | 278, 240, 212 |
+| those records beside it, MB/s | 62, 64, 64 | 83, 85, 86 |
+
+So a light client no longer shows in `production`. The host disturbed the two slow runs with the window, so they do not prove that it did before. `peak` was not run.
+Beside tiny records the cost was far higher than the 27 ms that we had expected. So each batch in flight now counts for 400 bytes more, as it does in the queue. In one pair of debug builds on a crowded machine, that took the p99 from 815 ms to 358 at the same rate. It was not timed on the quiet one.

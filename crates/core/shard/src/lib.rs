@@ -74,7 +74,7 @@ pub use producers::ageing::Clock;
 pub use producers::census::Census;
 pub use producers::moving::{Departure, ProducerCount};
 pub use proposal_queue::blocks::{Block, LeftOut, Unpacked};
-pub use proposal_queue::{EntryFormat, Packed, ProposalQueue};
+pub use proposal_queue::{BATCH_WEIGHT, EntryFormat, Packed, ProposalQueue};
 pub use room::Room;
 pub use salvage::{Certainty, RangeEnd, Salvage, Salvaged};
 pub use sealer::{SealRules, SealStep, Sealer};

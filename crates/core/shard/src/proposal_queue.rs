@@ -34,7 +34,7 @@ const QUEUE_BYTES: usize = 128 << 20;
 /// The last of the queue is kept for light users.
 const HEAVY_QUEUE_BYTES: usize = QUEUE_BYTES / 8 * 7;
 /// A batch takes a shard's thread as long as so many bytes of records do.
-const BATCH_WEIGHT: usize = 400;
+pub const BATCH_WEIGHT: usize = 400;
 const ENTRY_BYTES: usize = 1 << 20;
 /// In batches.
 const PREFETCH_AHEAD: usize = 6;

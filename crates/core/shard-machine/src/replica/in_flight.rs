@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use weir_machine::Refusal;
 use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::metrics::totals::Proposed;
-use weir_shard::{CompressionNeed, EntryRecords};
+use weir_shard::{BATCH_WEIGHT, CompressionNeed, EntryRecords};
 use weir_types::{Moment, Position};
 
 use crate::traffic::TrafficGauge;
@@ -48,8 +48,12 @@ impl InFlight {
         self.entries.iter().map(|own| own.bytes).sum()
     }
 
+    /// Batches count by their weight, as in the queue. Tiny ones would otherwise put a quarter of a second's
+    /// work ahead of a light one.
     pub fn has_room(&self) -> bool {
-        self.entries.len() < MOST_ENTRIES && self.bytes() < MOST_BYTES
+        let weight = |own: &OwnEntry| own.bytes + (own.slots.len() * BATCH_WEIGHT) as u64;
+        self.entries.len() < MOST_ENTRIES
+            && self.entries.iter().map(weight).sum::<u64>() < MOST_BYTES
     }
 
     pub fn new_rows(&self) -> usize {
