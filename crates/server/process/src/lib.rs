@@ -7,6 +7,7 @@ mod cgroup;
 mod memory;
 mod signals;
 pub mod sockets;
+mod thread_clock;
 
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use self::cgroup::memory_limit;
 pub use self::memory::{collect_own_memory, manage_memory, use_small_pages};
 pub use self::signals::{end_when_told, told_to_stop};
+pub use self::thread_clock::ThreadClock;
 
 /// Stands in for "unlimited", which some systems refuse as a limit.
 const MOST_FILES: u64 = 1 << 20;

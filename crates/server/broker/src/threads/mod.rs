@@ -31,11 +31,12 @@ pub mod run_queue;
 pub mod shard_threads;
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::LocalSet;
+use weir_process::ThreadClock;
 
 use crate::threads::awake_time::AwakeTime;
 use crate::threads::poll_coalescing::PollCoalescing;
@@ -68,6 +69,7 @@ pub(crate) struct MachineThread {
     /// It ends with the process.
     runtime: &'static Runtime,
     awake: Arc<AwakeTime>,
+    clock: Arc<OnceLock<Option<ThreadClock>>>,
 }
 
 impl MachineThread {
@@ -77,12 +79,14 @@ impl MachineThread {
         builder.on_thread_park(move || parking.falls_asleep());
         builder.on_thread_unpark(move || waking.wakes());
         let runtime = Box::leak(Box::new(builder.enable_all().build()?));
-        Ok(Self { number, runtime, awake })
+        Ok(Self { number, runtime, awake, clock: Arc::default() })
     }
 
     /// Starts the thread. Its tasks run only while `main`, or another thread, is in [`Self::run_until`].
     pub fn spawn(&self, main: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        let clock = self.clock.clone();
         let run = move || {
+            clock.get_or_init(ThreadClock::of_this_thread);
             weir_process::ask_for_short_turns();
             main();
         };
@@ -99,6 +103,11 @@ impl MachineThread {
 
     pub fn awake(&self) -> &AwakeTime {
         &self.awake
+    }
+
+    /// The part of its time awake for which it has had a processor, or 0 if the system does not say.
+    pub fn ran_for(&self) -> Duration {
+        self.clock.get().and_then(|it| it.as_ref()?.read()).unwrap_or_default()
     }
 }
 

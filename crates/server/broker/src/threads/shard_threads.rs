@@ -21,6 +21,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// does more in each round. So it must also spend this much in long rounds.
 const SPREAD_ABOVE: f64 = 0.85;
 const BACKED_UP_ABOVE: f64 = 0.6;
+/// A shorter queue suffices if the thread is not only awake but running. If it waits for a processor, more threads
+/// would wait still longer (journal/a-leader-near-a-full-thread.md).
+const RUNNING_ABOVE: f64 = 0.78;
+const RUNNING_BACKED_UP_ABOVE: f64 = 0.2;
 /// Together they take much less than this sum, since they no longer wake each other.
 const GATHER_BELOW: f64 = 0.92;
 /// A task that came back in every lull would let the work pile up again before each of its moves.
@@ -47,6 +51,7 @@ struct Load {
 #[derive(Clone, Copy, Default)]
 struct ThreadLoad {
     busy: Load,
+    running: Load,
     backed_up: Load,
 }
 
@@ -103,6 +108,7 @@ impl ShardThreads {
             for ((load, thread), queue) in threads.iter_mut().zip(&self.threads).zip(&*self.queues)
             {
                 load.busy.update(thread.awake().total(), elapsed);
+                load.running.update(thread.ran_for(), elapsed);
                 load.backed_up.update(queue.backed_up_for(), elapsed);
             }
             let mut tasks = lock(&self.tasks);
@@ -119,6 +125,7 @@ impl ShardThreads {
                 tracing::debug!(task = name, from, to, "moves to another thread");
                 // The averages would take several looks to show it, and more would move meanwhile.
                 threads[from].busy.share -= load.share;
+                threads[from].running.share -= load.share;
                 threads[from].backed_up.share = 0.0;
                 threads[to].busy.share += load.share;
                 task.thread.store(to, Relaxed);
@@ -147,7 +154,9 @@ fn to_gather(threads: &[ThreadLoad], tasks: &[PlacedTask]) -> Option<usize> {
 
 impl ThreadLoad {
     fn needs_help(&self) -> bool {
-        self.busy.share > SPREAD_ABOVE && self.backed_up.share > BACKED_UP_ABOVE
+        let backed_up = self.backed_up.share;
+        (self.busy.share > SPREAD_ABOVE && backed_up > BACKED_UP_ABOVE)
+            || (self.running.share > RUNNING_ABOVE && backed_up > RUNNING_BACKED_UP_ABOVE)
     }
 }
 
@@ -170,7 +179,8 @@ mod tests {
     /// Returns the number of the task that moves, and where.
     fn moved(backed_up: f64, threads: &[f64], tasks: &[(usize, f64)]) -> Option<(usize, usize)> {
         let load = |share| Load { share, ..Load::default() };
-        let thread = |&busy| ThreadLoad { busy: load(busy), backed_up: load(backed_up) };
+        let thread =
+            |&busy| ThreadLoad { busy: load(busy), running: load(0.0), backed_up: load(backed_up) };
         let threads = Vec::from_iter(threads.iter().map(thread));
         let tasks =
             Vec::from_iter(tasks.iter().map(|&(thread, share)| PlacedTask { thread, share }));
@@ -189,6 +199,17 @@ mod tests {
     fn a_thread_on_which_work_queues_gives_its_busiest_task_to_the_idlest() {
         assert_eq!(moved(0.7, &[0.9, 0.4, 0.1], &[(0, 0.2), (0, 0.5), (1, 0.4)]), Some((1, 2)));
         assert_eq!(moved(0.7, &[0.6, 0.99, 0.0], &[(1, 0.5), (1, 0.4)]), Some((0, 2)));
+    }
+
+    #[test]
+    fn a_short_queue_calls_for_help_only_if_the_thread_does_not_wait_for_a_processor() {
+        let needs_help = |(running, backed_up)| {
+            let [busy, running, backed_up] =
+                [0.9, running, backed_up].map(|share| Load { share, ..Load::default() });
+            ThreadLoad { busy, running, backed_up }.needs_help()
+        };
+        let loads = [(0.85, 0.3), (0.85, 0.1), (0.65, 0.3), (0.65, 0.7)];
+        assert_eq!(loads.map(needs_help), [true, false, false, true]);
     }
 
     #[test]
