@@ -85,6 +85,31 @@ The same trial on `production` also tried frames and inflating jobs from 16 KiB.
 Threads that had no connection woke 56 times a second at `peak`. Each client thread waited for every view, only to learn the catalog's version, and the first shard thread paid for each wake-up. They now wait for a new catalog alone.
 At a thirtieth of `peak`, the 36 idle replayers' threads then woke 313 times a second in place of 623. The processor time was not measured. By the count it is about 0.05 cores there, and 0.2 at `peak`.
 
+## Spreading later gained nothing
+
+We expected a tenth of the cores back from deleting [the rule that spreads shards early](a-leader-near-a-full-thread.md). A second trial had the changes above, fewer producers' threads and one tick for fetches. It changed its ways every 6 s, twice round, on a quiet host.
+A cell has the cores and the ack p99 in ms.
+
+| | `peak` | `production` |
+|---|---|---|
+| both rules, as they stay | 13.69, 11.9 | 14.84, 15.0 |
+| without the early rule | 13.50, 12.1 | 14.76, 14.4 |
+| and with a task that leaves at 93% and returns sooner | 13.34, 12.6 | 14.75, 14.5 |
+| without the early rule, and a follower's fetches wait for a turn with nothing to write or send | | 14.50, 15.2 |
+
+In that `peak`, every leader had a second shard thread under all three rules. Whole runs of 12 s on the same machine took about two cores less. We did not find why, nor look at their threads.
+These are single runs, and no older build ran beside them.
+
+| cores, ack p99 and end-to-end p99 | both rules | without the early rule |
+|---|---|---|
+| `peak` | 11.60, 10.4, 17.5 | 11.79, 11.2, 18.1 |
+| `production`, 13 s after 12 | | 14.55, 14.5, 23.6 |
+| `peak-jump` | 19.2, 98, 163 | 19.2, 61, 128 |
+| `one-shard` | | 5.39, 13.9, 21.5 |
+| `peak-gigabyte` | 19.8, 1,446, 6,869 | 20.6, 4,045, 7,397 |
+
+Both runs of `peak-gigabyte` fell behind, at 949 and 964 of 999 MB/s. Earlier builds have done so in a machine's first round, and we do not know whether this is the same.
+
 ## What stands in the way
 
 **Sharing gained 2.5%, and nine shards still take 1.14 times the cores of three** on the same threads: 12.7 against 11.2. [Fewer producers' threads](fewer-producers-threads.md) and [one tick for fetches](one-tick-for-a-brokers-fetches.md) gained far more.
