@@ -63,6 +63,9 @@ The wait and the naps were not timed apart. Naps alone had gained nothing in the
 **One tick has a price.** The last of its fetches waits for the others' answers to be written. `production` gets that back from its quicker acknowledgements. `peak` has 40 fetches on each leader, whose confirmations are free, and its end-to-end p99 rose by 1.7 ms.
 So a tick takes about 20 fetches, and `peak` has two ticks.
 
+With every change here, and the others of that day, single runs gave 10.4, 17.5, 11.6 for `peak` and 15.0, 24.2, 14.8 for `production`.
+`peak-gigabyte` fell behind in both of its runs, with ack p99s of 1.4 and 4 s. No older build ran beside it, so we do not know whether any of these changes caused that.
+
 ## What stands in the way
 
 Readers still cost `production` 6 of its 14.6 cores. About 2.7 are the consumers' threads, whose profile is flat. The kernel has a third of them, and copies and encryption a tenth. No function of Weir's has 3%.
