@@ -711,3 +711,4 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [With many busy partitions, a broker passed its `memory` by far](memory-with-many-partitions.md).
 - [Readers behind a long backlog deposed one leader after another](look-ups-behind-a-backlog.md).
 - [A restore unfolded the index of the whole backup window](a-restore-that-unfolded-the-window.md).
+- [After an outage, a broker rewrote all of its log's space twice an hour](filler-without-end.md).

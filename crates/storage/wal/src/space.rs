@@ -12,7 +12,7 @@
 //! for entries, and a sixteenth for checkpoints.
 //!
 //! The log takes `log.capacity`, or else what the disk has, less a sixteenth (at most 1 GiB) for other programs. On a
-//! short disk it gives back what it no longer needs.
+//! short disk it gives back what it no longer needs, and on any other once that is due to be written over.
 
 use weir_log::Space;
 

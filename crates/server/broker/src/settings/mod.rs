@@ -114,7 +114,7 @@ pub struct LogSettings {
     /// pay for traffic between brokers that have no `rack`. The bucket's records are compressed regardless.
     pub compress: Option<bool>,
     /// A record that has left the log is written over on the disk within this time. An idle broker that has
-    /// dropped any writes two or three segments of filler in each half of it.
+    /// dropped any writes a few segments of filler in each half of it.
     #[serde(with = "duration")]
     pub overwrite_within: Duration,
 }

@@ -4,19 +4,24 @@
 //! use those next. A busy log thereby writes over them for nothing. Only if too many are left in the
 //! round's second half does it move what is live out of them, and write filler.
 //!
-//! Invariant: a segment is written over only by ordinary writes, in its turn, so recovery finds nothing
-//! that it does not find in a busy log. The exception is the end of a segment, which no write reached.
+//! New entries land among that filler, so the same segments would be due in every round. Those that the
+//! log no longer needs, as after a backlog, are therefore zeroed and given back instead.
+//!
+//! Invariant: a segment that stays is written over only by ordinary writes, in its turn, so recovery finds
+//! nothing that it does not find in a busy log. The exception is the end of a segment, which no write reached.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use memmap2::MmapMut;
 use weir_types::{LogId, LogIndex};
 
 use super::Log;
-use crate::LogError;
+use super::relocation::SHRINK_FROM;
 use crate::disk::unless_hung;
 use crate::format::frame::{SegmentId, StreamId};
+use crate::{DiskFile, LogError};
 
 /// One step holds up the next write by one of this size.
 const FILLER_PER_STEP: usize = 256 << 10;
@@ -37,6 +42,10 @@ pub(super) struct Overwriting {
     bytes_due_at_first: usize,
     /// Those whose ends have yet to be zeroed.
     ends_due: Vec<SegmentId>,
+    /// The segment that is being given back, its count of reuses, and how much of it has yet to be zeroed.
+    zeroing: Option<(SegmentId, u64, usize)>,
+    /// How many segments are not given back.
+    pub needed: usize,
 }
 
 impl Log {
@@ -127,8 +136,10 @@ impl Log {
             next = next.or((is_free && !is_reused && !is_active).then_some(id));
             !is_reused || is_active
         });
+        self.overwriting.zeroing.take_if(|it| segment_map.segment(it.0).is_none());
         drop(segment_map);
         writer.next_spare = next;
+        writer.is_filling &= next.is_some();
         bytes
     }
 
@@ -138,6 +149,8 @@ impl Log {
             return Ok(false);
         }
         let (due, active) = (&self.overwriting.due, self.writer.active());
+        // Or the log would grow again at once.
+        let has_spare = self.writer.free_bytes() >= SHRINK_FROM * self.writer.volume.segment_size();
         let segment_map = self.writer.volume.segment_map();
         let awaits_reuse = |id: &SegmentId| {
             segment_map.segment(*id).is_some_and(|it| due.get(id) == Some(&it.reuses))
@@ -145,7 +158,19 @@ impl Log {
         let can_be_emptied = |&id: &SegmentId| {
             segment_map.segment(id).is_some_and(|it| it.live > 0) && segment_map.may_empty(id)
         };
-        let pinned = due.keys().copied().filter(awaits_reuse).find(can_be_emptied);
+        let mut awaiting = due.keys().copied().filter(awaits_reuse);
+        let last = SegmentId((segment_map.segment_count() - 1) as u16);
+        let gives_back = has_spare
+            && awaiting.clone().any(|id| id.place() >= self.overwriting.needed)
+            && self.writer.is_out_of_line(last);
+        if gives_back && segment_map.empty().contains(&last) {
+            drop(segment_map);
+            return self.give_back_a_step(last);
+        } else if gives_back && awaits_reuse(&last) && can_be_emptied(&last) {
+            drop(segment_map);
+            return Ok(self.relocation.begin_to_empty(&self.writer, last));
+        }
+        let pinned = awaiting.find(can_be_emptied);
         // What is moved into a segment that awaits its turn would have to be moved again.
         let must_move_on =
             self.writer.next_spare.is_some() || active.as_ref().is_some_and(awaits_reuse);
@@ -153,11 +178,43 @@ impl Log {
         match pinned {
             Some(id) if !must_move_on => Ok(self.relocation.begin_to_empty(&self.writer, id)),
             _ if must_move_on || active.is_some_and(|it| due.contains_key(&it)) => {
-                let bytes = FILLER_PER_STEP.min(self.writer.volume.segment_size() / 4);
-                self.writer.write_filler(bytes).map(|()| true)
+                self.writer.is_filling = self.writer.next_spare.is_some();
+                self.writer.write_filler(self.step_bytes()).map(|()| true)
             }
             _ => Ok(false),
         }
+    }
+
+    fn step_bytes(&self) -> usize {
+        FILLER_PER_STEP.min(self.writer.volume.segment_size() / 4)
+    }
+
+    /// Zeroes a part of the last segment, which is free, or removes it once that is done. It goes from the end,
+    /// since a start has to read all of a segment whose first block says nothing.
+    fn give_back_a_step(&mut self, last: SegmentId) -> Result<bool, LogError> {
+        let mut segment_map = self.writer.volume.segment_map();
+        let segment = segment_map.segment(last).expect("it is the last");
+        let (file, mut reuses) = (segment.file.clone(), segment.reuses);
+        let left = match self.overwriting.zeroing {
+            Some((id, at, left)) if (id, at) == (last, reuses) => left,
+            _ => {
+                // Readers must know. It stays due, in case the log comes to need it meanwhile.
+                segment_map.reuse(last);
+                reuses += 1;
+                self.overwriting.due.insert(last, reuses);
+                self.writer.volume.segment_size()
+            }
+        };
+        drop(segment_map);
+        let Some(file) = file.filter(|_| left > 0) else {
+            self.overwriting.zeroing = None;
+            self.overwriting.due.remove(&last);
+            return self.writer.give_up_if_last_and_free(last);
+        };
+        let at = left.saturating_sub(self.step_bytes().next_multiple_of(self.writer.volume.block));
+        let is_written = self.write_zeros(&*file, at..left)?;
+        self.overwriting.zeroing = Some((last, reuses, if is_written { at } else { left }));
+        Ok(is_written)
     }
 
     /// The writer leaves a segment when the next manifest would not fit, which can be a few blocks early.
@@ -171,18 +228,24 @@ impl Log {
             bytes = bytes.min(self.writer.left_of_active());
         }
         if let Some(file) = file.filter(|_| bytes > 0) {
-            let at = (self.writer.volume.segment_size() - bytes) as u64;
-            match MmapMut::map_anon(bytes).and_then(|zeros| file.write_at(at, &zeros)) {
-                Err(error) if crate::error::is_out_of_space(&error) => {
-                    self.overwriting.ends_due.push(id);
-                    return Ok(false);
-                }
-                written => written.map_err(|source| {
-                    let broker = self.writer.volume.identity.broker;
-                    crate::mark::sync_failed(&*self.writer.disk, broker, source)
-                })?,
+            let size = self.writer.volume.segment_size();
+            if !self.write_zeros(&*file, size - bytes..size)? {
+                self.overwriting.ends_due.push(id);
+                return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// False if the disk has no room for that.
+    fn write_zeros(&self, file: &dyn DiskFile, place: Range<usize>) -> Result<bool, LogError> {
+        let zeros = MmapMut::map_anon(place.len());
+        match zeros.and_then(|zeros| file.write_at(place.start as u64, &zeros)) {
+            Err(error) if crate::error::is_out_of_space(&error) => Ok(false),
+            written => written.map(|()| true).map_err(|source| {
+                let broker = self.writer.volume.identity.broker;
+                crate::mark::sync_failed(&*self.writer.disk, broker, source)
+            }),
+        }
     }
 }

@@ -18,7 +18,7 @@ const RESERVE: usize = 2;
 /// With less than this free, a segment is made ahead of need.
 const GROW_BELOW: usize = RESERVE + 1;
 /// With less than this free, no segment is given up.
-const SHRINK_FROM: usize = RESERVE + 2;
+pub(super) const SHRINK_FROM: usize = RESERVE + 2;
 /// With less than this free or yet to be made, a segment is cleared even if it is mostly live.
 const SHORT_BELOW: usize = RESERVE + 3;
 
@@ -137,6 +137,8 @@ impl Evacuation {
             Self::of(writer, stuck)
         } else if free + writer.unmade_bytes() < SHORT_BELOW * size {
             Self::sparsest(writer, size / 4 * 3)
+        } else if writer.is_filling {
+            None
         } else {
             Self::sparsest(writer, if writer.has_spread { size / 8 } else { size / 32 })
         }

@@ -28,6 +28,9 @@ impl Log {
         let asked = self.asked.max(self.kept_room.saturating_sub(live.entries));
         let wanted = segments.wanted(live, asked);
         self.writer.segments_kept = segments.kept(wanted).max(self.full_disk.floor(&segments));
+        // What is given back on a short disk may not come again, and `kept` sees to that case.
+        let is_short = segments.attainable() < segments.limit;
+        self.overwriting.needed = if is_short { usize::MAX } else { wanted };
         let in_use = segments.owned - self.writer.volume.segment_map().empty().len();
         self.writer.has_spread = in_use > 3 * wanted;
         Ok(segments.owned < wanted && self.writer.grow()?)

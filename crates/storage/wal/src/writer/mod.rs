@@ -68,6 +68,8 @@ pub struct SegmentWriter {
     number: WriteNumber,
     streams_made: u32,
     active: Option<SegmentId>,
+    /// The one before that, once this process has left one.
+    previous: Option<SegmentId>,
     /// Where in the active segment the draft will go.
     at: usize,
     segment_limit: usize,
@@ -75,6 +77,8 @@ pub struct SegmentWriter {
     pub segments_kept: usize,
     /// A free segment that is to be written over before the others.
     pub next_spare: Option<SegmentId>,
+    /// Filler is going through more of those, and whatever is moved would leave a copy in each.
+    pub is_filling: bool,
     /// It uses several times the segments that it needs, as a few live bytes pin each.
     pub has_spread: bool,
     /// The place of the last segment that was checked for having been deleted.
@@ -125,6 +129,8 @@ impl SegmentWriter {
             segment_limit,
             segments_kept: usize::MAX,
             next_spare: None,
+            is_filling: false,
+            previous: None,
             has_spread: false,
             last_looked_at: 0,
             is_disk_full: false,
@@ -239,9 +245,14 @@ impl SegmentWriter {
         metadata.all_live_ranges().for_each(|live_range| self.discard(live_range));
     }
 
-    pub fn new_stream(&mut self) -> StreamId {
+    /// Nothing that is put in this one is ever live.
+    fn dead_stream(&mut self) -> StreamId {
         self.streams_made += 1;
-        let stream = StreamId { start: self.number.start, count: self.streams_made };
+        StreamId { start: self.number.start, count: self.streams_made }
+    }
+
+    pub fn new_stream(&mut self) -> StreamId {
+        let stream = self.dead_stream();
         self.volume.segment_map().add_stream(stream, 0..u64::MAX);
         stream
     }

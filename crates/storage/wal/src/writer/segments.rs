@@ -96,7 +96,7 @@ impl SegmentWriter {
         assert_ne!(Some(next), self.active, "the newest manifest is not written over");
         self.active.inspect(|&left| self.volume.segment_map().leave(left, self.left_of_active()));
         self.volume.segment_map().reuse(next);
-        self.active = Some(next);
+        self.previous = self.active.replace(next);
         self.at = 0;
         Ok(())
     }
@@ -194,13 +194,18 @@ impl SegmentWriter {
         [self.active, self.manifest.spare].contains(&Some(segment))
     }
 
+    /// It is not, and nor is it the one before, which shows a start that the active one has been lost.
+    pub fn is_out_of_line(&self, segment: SegmentId) -> bool {
+        !self.is_in_line(segment) && self.previous.is_some_and(|it| it != segment)
+    }
+
     /// Writes filler toward the end of the active segment. Just leaving it would be quicker, but
     /// recovery takes a segment that is half empty as proof that no later one has been lost.
     pub fn write_filler(&mut self, bytes: usize) -> Result<(), LogError> {
         self.prepare()?;
-        let filler = self.new_stream();
+        // If it were dropped as records are, its segments would be due to be written over again.
+        let filler = self.dead_stream();
         self.put(filler, 0, &vec![0; bytes])?;
-        self.keep_only(filler, 0..0);
         self.flush()
     }
 
@@ -209,7 +214,7 @@ impl SegmentWriter {
         self.excess_segment().map_or(Ok(false), |last| self.give_up_if_last_and_free(last))
     }
 
-    pub(super) fn give_up_if_last_and_free(&mut self, last: SegmentId) -> Result<bool, LogError> {
+    pub fn give_up_if_last_and_free(&mut self, last: SegmentId) -> Result<bool, LogError> {
         let is_free = !self.is_in_line(last) && self.volume.segment_map().empty().contains(&last);
         if !is_free || last.place() + 1 != self.segment_count() {
             return Ok(false);

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use weir_wal::Disk;
+
 use super::*;
 
 const WITHIN: Duration = Duration::from_secs(100);
@@ -99,7 +101,6 @@ fn a_busy_log_writes_over_an_old_backlog_with_its_own_entries() {
 }
 
 #[test]
-#[should_panic(expected = "it is all written again")] // A known issue.
 fn a_quiet_log_writes_over_an_old_backlog_only_once() {
     let (disk, mut log) = seeded();
     append(&mut log, A, 1, 1..=600, 1000);
@@ -115,4 +116,40 @@ fn a_quiet_log_writes_over_an_old_backlog_only_once() {
         // There is a look at each segment's end. Filler would take four more steps a segment.
         assert!(steps < 2 * segments, "it is all written again, in {steps} steps");
     }
+}
+
+#[test]
+fn a_log_with_a_little_load_zeroes_the_segments_of_an_old_backlog_and_gives_them_back() {
+    let (disk, mut log) = seeded();
+    append(&mut log, A, 1, 1..=600, 1000);
+    truncate(&mut log, A, 600);
+    let names = disk.list().unwrap().into_iter().filter(|it| it.starts_with("segment-"));
+    let files = Vec::from_iter(names.map(|name| disk.open(&name).unwrap()));
+    let (now, mut looks, mut steps) = (&mut Duration::default(), 0, 0);
+    for _ in 0..3 {
+        steps = run(&mut log, now, |log| {
+            looks += 1;
+            if looks % 4 == 0 {
+                append(log, B, 1, looks / 4..=looks / 4, 30);
+                truncate(log, B, looks / 4 - 1);
+            }
+        });
+    }
+    assert!(steps < 2 * files.len(), "it is all written again, in {steps} steps");
+    assert!(disk.files().len() < files.len() / 3);
+    // A file that is removed leaves its bytes on the disk.
+    for file in files {
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        for index in 1..=600 {
+            let label = label(A, 1, index);
+            assert!(
+                !bytes.windows(label.len()).any(|it| it == label.as_bytes()),
+                "{label} is left"
+            );
+        }
+    }
+    let (restarted, found) = open(&disk.duplicate());
+    assert!(found.values().all(|it| it.damage.is_empty()));
+    assert_eq!(read_all(&restarted, B, 300..=300), entries(B, 1, 300..=300, 30));
 }
