@@ -28,13 +28,23 @@ With 384 MiB, 20,000 partitions and a healthy bucket, it peaked at 711 MiB. Unde
 
 Before the third cure, the first two rows already stayed under 512 MiB. The cures were not otherwise measured apart.
 
+**A harder case.** A broker with 384 MiB took records behind an outage until it refused them, was killed, and then drained its backlog. These are single runs of a debug build, in MiB of anonymous memory.
+
+| partitions | records taken | when full | after the restart | draining | draining, with folds each second |
+|---|---|---|---|---|---|
+| 20,000 | 16.5 million | 367 | 266 | 513 | 428 |
+| 100,000 | 2.2 million | 422 | 199 | 734 | 725 |
+
+Folds were looked for every ten seconds, in which the drain filled the catalog with rows. They now begin within a second once a level has too many.
+That does not help the second row. Each read-back decodes a ledger of its own, and the smallest fold is four roots. Those are the suspects, and no profile was taken.
+
 **What was weighed, and not built.** Merging old spans would never stop a producer, but a reader would then read back range after range to find its offset.
 For the fourth cause, ranges of two thirteenths of the tail would always fit. They would be up to 23% smaller all the time, for the sake of a slow bucket.
 
 **Cost.** With very many busy partitions for its `memory`, a shard now stops producers before its disk is full. A cluster with little memory has more levels of index, and so more reads in a look-up.
 While two uploads are under way, a follower that lags is sent its entries from the disk sooner. No format changed.
 
-**What is left.** The leader goes by its own memory, so a follower with a smaller share keeps as much for a backlog as its leader may. The ledgers' rows and the catalog still come on top of `memory`.
+**What is left.** The leader goes by its own memory, so a follower with a smaller share keeps as much for a backlog as its leader may. The ledgers' rows and the catalog still come on top of `memory`, at about 4 KB for each busy partition in that second row.
 
 **Tests.** `test_memory_does_not_grow_with_a_backlog_in_many_partitions`, `a_backlog_that_has_used_its_part_of_the_memory_stops_records_as_a_full_log_does`,
 `a_partition_with_a_few_small_batches_takes_little_memory_and_all_of_that_is_counted` and `entries_that_are_applied_give_up_the_memory_that_the_state_machine_borrows`.

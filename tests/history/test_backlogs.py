@@ -57,6 +57,20 @@ def test_memory_does_not_grow_with_a_backlog_in_many_partitions(start_cluster):
     assert cluster.brokers[0].peak_memory() < 512 * MIB, "the broker is far beyond its memory"
 
 
+@pytest.mark.xfail(strict=False, run=False, raises=pytest.RaisesExc(AssertionError, match="a container would kill it"))
+def test_a_small_broker_drains_a_backlog_of_a_hundred_thousand_partitions_within_its_container(start_cluster):
+    cluster = start_cluster(brokers=1, shards=3, settings={"memory": "384MiB", "log.capacity": "2GiB"})
+    topics = [f"vans-{it}" for it in range(10)]
+    for topic in topics:
+        wire.create_topic(cluster.bootstrap, topic, 10_000)
+    cluster.bucket.set_faults(down=True)
+    for topic in topics * 16:
+        write(cluster, [(topic, it, batch_of(b"52.5200,13.4050")) for it in range(10_000)], times=1)
+    cluster.bucket.set_faults()
+    cluster.wait_sealed()
+    assert cluster.brokers[0].peak_memory() < 512 * MIB, "a container would kill it"
+
+
 @pytest.mark.flood
 def test_a_look_up_of_quiet_partitions_behind_a_backlog_deposes_nobody(start_cluster):
     def term():
