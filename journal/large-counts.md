@@ -101,3 +101,20 @@ These are single runs of a release build without LTO, with all data in memory. O
 In the runs of partitions even the median wait was 17 and 32 ms. Both were stopped before their records had been read back, one for time and one for memory.
 Commit 15a75168 had 37 to 48 ms on nine brokers. That row and the hundred brokers must be run again on a quiet machine.
 A third run, with a `log.capacity` of 1.2 GB, was refused: a million partitions need a million rows in the producers' tables, whose limit follows the log.
+
+## The limit of partitions, at cluster version 8
+
+This is one run of a release build, with all data in memory, three brokers, nine shards and the default `memory`. Other work kept the load of the 32 cores between 50 and 100.
+The command was `scripts/counts partitions --scale 1.499 --brokers 3 --shards 9 --set log.capacity=64GB --no-faults`.
+
+| figure | measured |
+|---|---|
+| partitions | 1,499,064 |
+| their creation | 1.9 s |
+| three records to each, at 150,000 a second | 30 s |
+| the probe's wait meanwhile: median, p99 and longest | 1.9, 21.6 and 456 ms |
+| reading all 4,497,000 back, each right | 91 s |
+| new terms | none |
+| a broker's peak memory | 4.5 GB |
+
+The target of 50 ms for the longest wait is still missed. No broker was killed, nothing was restored, and a hundred brokers were not run again.
