@@ -71,6 +71,49 @@ These two runs had the same machines. The ack p99 is the median generator's in t
 - **Equal turns** cannot give equal paces, since the busiest topic is about 2.8 times the mean. The slowest group had 0.3 to 0.4 of the mean pace.
 - **Turns by pace alone,** with weights of up to 16 and 64, gave it 0.45 and 0.55. But a reader of a quiet topic would then have waited for 64 rounds, and producers choose the records' times. Alternating needs no weights, and costs nobody over half.
 
+## The finished window on nine brokers
+
+**The question** was whether it meets the targets in three runs of the brief's load, with 200 replays for 60 s. The last four runs had the same brokers' machines. Two generators whose hosts took much of their processors were replaced before the last three, which are of 8ce3f498.
+The mean pace is the replays' rate divided by the 3,280 MB/s that they ask for. Each p99 is that of the median second, before the replays and beside them.
+
+| run | MB/s replayed | the slowest group's share of the mean pace | the median generator's ack p99, ms | the worst generator's | the worst second | leads moved |
+|---|---|---|---|---|---|---|
+| the target | 1,500 | 0.5 | 1.5 times | 1.5 times | 1 s | one spreading |
+| before a reader kept its turns after an answer without its busy partition | 1,442 | 0.39 | 38, 61 | 62, 693 | 5.4 s | 0 |
+| after that | 1,760 | 0.44 | 41, 45 | 140, 1,306 | 3.4 s | 2 |
+| first | 1,919 | 0.34 | 36, 63 | 44, 809 | 3.6 s | 2 |
+| second | 1,789 | 0.41 | 29, 79 | 53, 223 | 1.3 s | 0 |
+| third | 1,908 | 0.43 | 44, 82 | 49, 212 | 1.0 s | 2 |
+
+Every run acknowledged all 328 MB/s, shed nothing, and read every record back. Each pair of leads moved within 4 s of the replays' start, from a broker that still had three.
+
+**The rate is met. The latency and the slowest pace are not.** In each run, the worst generator was the one whose host took most, which was 1.2 to 1.8 of its four cores. Its producers and tail consumers share a link with its 17 replays, and the latter fell up to 34 s behind.
+A broker bounds only what waits in its own link, and each socket may always have four packets on their way. For 150 sockets with packets of 60 KB, that is 36 MB. One bound for all the sockets to a machine is the next thing to try, and was not built.
+
+**Where the time goes** in the first of the three, in ms. The last three columns are the p99 of the median machine, of the one at 90%, and of the last.
+
+| | p50 | p99 | median | 90% | last |
+|---|---|---|---|---|---|
+| the whole acknowledgement | 30 | 393 | 74 | 93 | 1,799 |
+| unsent, in the producer | 3.4 | 116 | 22 | 28 | 1,514 |
+| in the broker | 17 | 47 | 46 | 48 | 49 |
+| of that, the shard's queue | 0.1 | 3.4 | 3.1 | 4.2 | 4.6 |
+| of that, the commit | 13 | 37 | 30 | 44 | 45 |
+| one disk's write | 2.1 | 15 | 15 | 19 | 20 |
+| a bare round trip between brokers | 10 | 29 | 29 | 32 | 34 |
+| a bare round trip from a generator | 6.9 | 39 | 24 | 36 | 186 |
+| a fetch of history | 63 | 699 | 654 | 852 | 869 |
+
+The least is half the linger, both bare round trips and one write. That is 22 ms at p50, and 54 at p99 with the slower round trip at its p99. So the median is 1.4 times the least, and p99 7.3 times, or 1.4 on the median generator. Those round trips include the replays' queues.
+Of a broker's eight cores, 2.3 worked for Weir, 1.8 for the tunnels and the rest of the machine, 0.6 were taken by the host, and 3.0 were idle. It sent 373 MB/s, and its disk was busy for 23% of the time. The busiest tunnel's thread took 0.85 of a core, which is the limit that the replays meet.
+
+## On one machine
+
+The thin links of 20 MB/s pass as before. The median second's ack p99 was 0.07 to 0.08 s behind a deep queue and 0.04 behind a shallow one, against 0.06 and 0.03.
+The test of 200 replays takes 9 to 10 s again, and its slowest replay had 0.39 to 0.46 of the mean in four runs. The consumer that is 70 ms away catches up after its pause. `half-replay` was not timed on a quiet machine.
+
+The send window has as many named constants as it had. It lost the time after which bytes were overdue, and the allowance for a receiver without room. It gained the length of a measurement, and the most shares.
+
 ## What it meets
 
 - **An upgrade.** Nothing that is stored or sent changes.
@@ -81,4 +124,4 @@ These two runs had the same machines. The ack p99 is the median generator's in t
 
 - The window grows by 10 ms in each base delay, so it takes many seconds to open where that is 100 ms.
 - Where others leave under a fifth of a link, the queue does not quite drain during a measurement, and the base delay comes out too long.
-- A distant consumer gets about three quarters of what it would with no window.
+- In the model, a distant consumer gets about three quarters of what it would with no window.
