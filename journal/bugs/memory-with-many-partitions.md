@@ -35,7 +35,7 @@ Before the third cure, the first two rows already stayed under 512 MiB. The cure
 | 20,000 | 16.5 million | 367 | 266 | 513 | 428 |
 | 100,000 | 2.2 million | 422 | 199 | 734 | 725 |
 
-Folds were looked for every ten seconds, in which the drain filled the catalog with rows. They now begin within a second once a level has too many.
+Folds were looked for every ten seconds, in which the drain filled the catalog with rows. A trial began them within a second once a level had too many. It was reverted, since a seed of the simulator then had three refusals that nobody has explained.
 A release build with that then peaked at 398 and 642. So it does little for the second row. Each read-back decodes a ledger of its own, and the smallest fold is four roots. Those are the suspects, and no profile was taken.
 
 **What was weighed, and not built.** Merging old spans would never stop a producer, but a reader would then read back range after range to find its offset.

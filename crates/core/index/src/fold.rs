@@ -46,12 +46,6 @@ impl From<usize> for Fanout {
     }
 }
 
-/// Whether some level of a shard's roots is to be folded for its rows alone.
-pub fn has_too_many_rows(history: &History, rows_in_a_level: usize) -> bool {
-    let fanout = Fanout { roots: usize::MAX, rows: rows_in_a_level / history.shards.len().max(1) };
-    history.shards().any(|shard| next_inputs(history.roots(shard), fanout).is_some())
-}
-
 /// The shard's next index object, if one is due. The fold may be recorded only once that object is in the bucket.
 pub fn next_fold(
     history: &History,

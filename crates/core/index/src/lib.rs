@@ -40,7 +40,7 @@ mod trim;
 pub use erasure::{ErasureStep, ObjectTrim, Revised, revise_data, revise_index};
 pub use error::{BucketError, ReadFailure};
 pub use extent::{Aborts, Extent};
-pub use fold::{FANOUT, Fanout, fold_roots, has_too_many_rows, next_fold, unfold};
+pub use fold::{FANOUT, Fanout, fold_roots, next_fold, unfold};
 pub use format::columns::{pack_partitions, rows_in, unpack_partitions};
 pub use history::{Fold, History, HistoryRejection, Holding, Root, RootName, Swept};
 pub use key::{

@@ -25,10 +25,10 @@ use weir_types::{
 
 use self::closed::{ClosedRanges, Need};
 use self::reading::{Loading, Runs, Whereabouts};
-use self::run::{MEMORY_PER_RUN, Run, Scraps};
+use self::run::{Run, Scraps};
 use self::wanted::Wanted;
 use crate::{
-    AppendOutcome, Contents, FollowerTail, Range, ReadBack, RecentEntries, Shard, Slab, SlabOrder,
+    AppendOutcome, Contents, FollowerTail, ReadBack, RecentEntries, Shard, Slab, SlabOrder,
 };
 
 /// The open one, one that is being uploaded, its packed copy, the next to be, and one for readers.
@@ -366,8 +366,7 @@ impl Tail {
     ) -> Option<ReadBack> {
         let Self { wanted, closed, .. } = self;
         wanted.retain(now, |to| shard.range(to).is_some() && closed.get(to).is_none());
-        let runs = |range: &Range| (range.spans.len() * MEMORY_PER_RUN) as u64;
-        let size = |to| shard.range(to).map_or(0, |range| range.record_bytes + runs(range));
+        let size = |to| shard.range(to).map_or(0, |range| range.record_bytes);
         let to = wanted
             .take_turn(|to| closed.shrink_to(now, room.saturating_sub(size(to)), Need::Reader))?;
         let read_back =

@@ -19,7 +19,7 @@ use crate::Slices;
 /// Chunks grow with the run.
 const CHUNK_SIZES: RangeInclusive<usize> = (4 << 10)..=(128 << 10);
 /// Beside its batches and rows: its place in a hash table, its list of chunks, and its extent in an upload.
-pub(super) const MEMORY_PER_RUN: usize = 768;
+const MEMORY_PER_RUN: usize = 768;
 
 #[derive(Default)]
 pub(crate) struct Run {

@@ -11,7 +11,7 @@ use weir_types::{BatchBuilder, CatalogVersion, Limit, Position, TopicId, batches
 
 use super::*;
 use crate::packing::Packer;
-use crate::{Applied, ReadTail, Records, SealRules, SealStep, Sealer, ShardCommand};
+use crate::{Applied, Range, ReadTail, Records, SealRules, SealStep, Sealer, ShardCommand};
 
 const SCANS: PartitionId = PartitionId::new(TopicId(0), 0);
 const TICK: Duration = Duration::from_millis(100);

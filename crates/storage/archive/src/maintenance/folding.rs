@@ -4,15 +4,12 @@
 
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
-use tokio::time::sleep;
 use weir_bucket::fold;
 use weir_catalog::{Command, Rejection};
-use weir_index::{Attempt, Fanout, Kind, ObjectKey, RootName, has_too_many_rows};
+use weir_index::{Attempt, Fanout, Kind, ObjectKey, RootName};
 use weir_types::ShardId;
 
 use super::{Maintenance, Trouble};
-
-const LOOKS_IN_AN_INTERVAL: u32 = 10;
 
 pub(super) async fn run(maintenance: &Maintenance<'_>) {
     // The clock is mixed in so that even a seed that is used twice names different objects.
@@ -22,17 +19,7 @@ pub(super) async fn run(maintenance: &Maintenance<'_>) {
     let mut folder = Folder { maintenance, attempts, was_refused: false };
     loop {
         let result = folder.fold_all().await;
-        let Maintenance { broker, config, .. } = maintenance;
-        // A backlog that drains adds many levels' worth of rows in one interval.
-        let may_hurry = result.is_ok() && !folder.was_refused;
-        let wait = config.chore_interval / LOOKS_IN_AN_INTERVAL;
-        maintenance.rest("fold", result, wait).await;
-        for _ in 1..LOOKS_IN_AN_INTERVAL {
-            if may_hurry && has_too_many_rows(broker.catalog().history(), config.rows_in_a_level) {
-                break;
-            }
-            sleep(wait).await;
-        }
+        maintenance.rest("fold", result, maintenance.config.chore_interval).await;
     }
 }
 

@@ -448,17 +448,3 @@ async fn a_rivals_checkpoint_goes_though_an_idle_shard_builds_on_another_of_the_
     needed.sort();
     assert_eq!(cluster.keys(".checkpoint"), needed);
 }
-
-#[tokio::test(start_paused = true)]
-async fn ranges_of_many_partitions_are_folded_without_waiting_for_their_number_or_the_interval() {
-    let mut cluster = Cluster::found(1);
-    (cluster.config.fanout, cluster.config.rows_in_a_level) = (64, 100);
-    cluster.config.chore_interval = Duration::from_secs(100);
-    let _maintenance = cluster.maintenance();
-    cluster.topic("vans", 30, &[]);
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    cluster.seal(SHARD, 4).await;
-    tokio::time::sleep(Duration::from_secs(30)).await;
-    let catalog = cluster.now();
-    assert!(catalog.history().roots(SHARD).iter().map(|it| it.name.level).eq([1]));
-}
