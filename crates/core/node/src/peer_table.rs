@@ -57,7 +57,10 @@ pub(crate) struct PeerTable {
 
 impl PeerTable {
     pub fn hear(&mut self, now: Moment, from: BrokerId, heartbeat: BrokerHeartbeat) {
-        if self.last_heard.insert(from, now).is_some_and(|at| now - at >= PEERS_PAUSE_FROM) {
+        let before = self.last_heard.insert(from, now);
+        // Clients wait for one waking only, or a broker that keeps stalling would hold them for ever.
+        let is_awaited = || self.displaced.iter().any(|it| it.broker == from && it.is_waking);
+        if before.is_some_and(|at| now - at >= PEERS_PAUSE_FROM) && !is_awaited() {
             self.woke_at.insert(from, now);
         }
         // Every turn goes through these two, so they must not grow with the cluster.
@@ -316,6 +319,15 @@ mod tests {
                 assert_eq!(table.displaced.first(), expected, "turn {turn} of {heard_from}");
                 assert_eq!(table.brokers.contains_key(&old), heard_from < 8 || turn < 8);
             }
+        }
+        // It stalls again and again, and never runs for as long as it needs.
+        let mut table = PeerTable::default();
+        let at = |millis| Moment::START + Duration::from_millis(millis);
+        table.hear(at(0), old, leads(old, 1));
+        table.hear(at(500), new, leads(new, 2));
+        for (millis, is_displaced) in [(800, true), (1600, false), (2400, false)] {
+            table.hear(at(millis), old, BrokerHeartbeat::default());
+            assert_eq!(!table.displaced.is_empty(), is_displaced, "at {millis} ms");
         }
     }
 
