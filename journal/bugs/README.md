@@ -712,3 +712,5 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [Readers behind a long backlog deposed one leader after another](look-ups-behind-a-backlog.md).
 - [A restore unfolded the index of the whole backup window](a-restore-that-unfolded-the-window.md).
 - [After an outage, a broker rewrote all of its log's space twice an hour](filler-without-end.md).
+- [A broker that kept stalling held librdkafka's Metadata at the healthy ones](metadata-held-by-a-stalling-broker.md).
+- [After another broker's hiccup, a leader that kept stalling was never named](stalls-excused-by-anothers-verdict.md).

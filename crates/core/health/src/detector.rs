@@ -28,6 +28,10 @@ const CLEARLY_SLOWER: u32 = 3;
 /// though it takes less than three times as long.
 const STEADILY: u32 = 20;
 
+/// In ticks, twice the time that [`Vitals::stalled`] covers. Stalls that last so long are no burst of
+/// noise, so another broker's verdict no longer excuses them.
+const HABITUALLY: u32 = 256;
+
 /// It is a fiftieth of the time that [`Vitals::stalled`] covers. So large a share of acknowledgements
 /// is then slow that the stalls set the p99.
 const TOLERATED_STALLS: Duration = Duration::from_millis(125);
@@ -66,6 +70,8 @@ struct WatchedPeer {
     round_trip: Duration,
     /// For how many ticks even its small probes have been slow.
     slow_for: u32,
+    /// For how many ticks it has stalled by more than is tolerated.
+    stalls_for: u32,
     peak: Peak,
     /// Of its writes alone.
     write: Peak,
@@ -179,6 +185,10 @@ impl Detector {
             let is_slow = peer.small.latest > steady_limit;
             peer.slow_for = if is_slow { STEADILY.min(peer.slow_for + 1) } else { 0 };
             let delay = if peer.slow_for == STEADILY { delay.max(limit * 2) } else { delay };
+            let stalls = peer.vitals.stalled > stall_limit;
+            peer.stalls_for = if stalls { HABITUALLY.min(peer.stalls_for + 1) } else { 0 };
+            let excused = if peer.stalls_for == HABITUALLY { 0 } else { peer.harm.patience() - 1 };
+            let stall_limit = stall_limit + TOLERATED_STALLS * excused;
             if peer.vitals.stalled > stall_limit && !is_overloaded {
                 peer.harm.late(peer.vitals.stalled * CLEARLY_SLOWER, stall_limit);
                 peer.symptom = Symptom::Pauses;
@@ -212,8 +222,8 @@ impl Detector {
             _ => (Duration::MAX, Duration::MAX),
         };
         let usual = median(|it| it.vitals.stalled).unwrap_or_default();
-        let stall_limit = TOLERATED_STALLS * peer.harm.patience()
-            + usual.max(self.gauge.vitals().stalled) * CLEARLY_SLOWER;
+        let stall_limit =
+            TOLERATED_STALLS + usual.max(self.gauge.vitals().stalled) * CLEARLY_SLOWER;
         let own = self.own.usual_wait();
         let quick = median(|it| it.breakdown.usual_wait()).map_or(own, |it| it.min(own));
         let is_slow_machine = peer.breakdown.usual_wait() > quick + quick.max(self.tolerated);

@@ -361,6 +361,17 @@ fn a_weak_machine_that_was_named_is_given_no_lead_until_it_is_quicker() {
 }
 
 #[test]
+fn a_broker_that_keeps_stalling_is_named_also_after_another_has_hiccuped() {
+    let mut cluster = Cluster::settled();
+    cluster.machines[0] = Machine { stops: 100, ..WELL };
+    assert!((0..800).any(|_| !cluster.step().is_empty()));
+    cluster.machines = [WELL; 3];
+    cluster.run(WELL, 15_000);
+    cluster.machines[1] = Machine { stalls_every: 1000, ..WELL };
+    assert!((0..30_000).any(|_| cluster.step().contains_key(&VICTIM)));
+}
+
+#[test]
 fn a_machine_that_is_often_a_little_late_never_limps_and_dulls_nothing() {
     let mut cluster = Cluster::settled();
     for _ in 0..300 {
