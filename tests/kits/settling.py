@@ -6,6 +6,7 @@ import time
 import raw_kafka as kafka
 from cluster import wait_until
 from kits.old_disks import status_of
+from kits.record_requests import Connection
 
 
 def is_whole(broker):
@@ -50,6 +51,10 @@ def fill_log(cluster, topic, leaving):
     for _ in range(10):
         write(500_000)
     quota = 5_000_000 / (fullness() - before)
-    while (extra := int((0.88 - fullness()) * quota) - leaving) > 10_000:
+    # A heavy user may not write the last 0.5% of a log.
+    while (extra := int((0.88 - fullness()) * quota - max(leaving, 0.0055 * quota))) > 10_000:
         for _ in range(max(1, extra // 2_000_000)):
             write(min(extra, 1_000_000))
+    if (extra := int((0.88 - fullness()) * quota) - leaving) > 20_000:
+        with Connection(cluster.leader().kafka, client_id="light") as light:
+            assert light.produce(topic, 0, kafka.batch(kafka.record(os.urandom(extra))))[0] == 0
