@@ -1,6 +1,6 @@
 # Figures of earlier versions
 
-These runs are of cluster versions 1 to 6, and of earlier builds of 7. [The page on performance](../docs/performance.md) has today's, and the first two sections here have the comparisons behind it.
+These runs are of cluster versions 1 to 6, and of earlier builds of 7. [The page on performance](../docs/performance.md) has today's.
 
 ## Commit 839e4a58 against cluster version 6
 
@@ -99,7 +99,31 @@ These are the longest waits for an acknowledgement, in seconds, in one run of `s
 | a zone is killed | 0.09 | 0.13 | 0.24 |
 | that zone returns | 0.01 | 0.13 | 0.02 |
 
-[The manual](../docs/performance.md#the-targets) sets these runs against their targets. The other targets were not measured again, and keep [their earlier results](#the-targets).
+### These runs against their targets
+
+Most targets for speed were missed. A bare ratio is of medians, to the last release, `a3d1acb5`, which ran in turn.
+
+| figure | target | result | |
+|---|---|---|---|
+| `production`: ack p99 | 1.15 times `light`'s | 2.2 times | missed |
+| `production`: MB/s for each core | 2 | 1.09 | missed |
+| `production`: bytes between zones | 0.55 | 1.00 | missed |
+| `production-in-zones`: the same | 0.55 | 0.49 | met |
+| `one-shard`: ack p99 | 0.7 | 1.03 | missed |
+| `light`: mean commit | 0.8 | 1.00 | missed |
+| `peak`: MB/s for each core; ack p99 | 2; 1 | 1.06; 1.02 | missed |
+| `peak-on-disk`: ack p99 | 0.3 in every round | 0.96, 0.39, 0.34 | missed |
+| `peak-beside-quiet`: ack p99; cores | 1.25; 1.1 times `peak`'s | 1.48; 1.18 times | missed |
+| `peak-gigabyte`: ack p99 | 0.25 | 0.51 | missed |
+| `peak-gigabyte`: end-to-end p99 | 50 ms over the ack's | 251 ms | missed |
+| `half-replay`: ack p99 of the median second | 1.25 times that without replay | 1.8 times | missed |
+| `half-replay`: the slowest group's pace | 95% | 55% | missed |
+| longest wait for an ack: a rolling restart | 0.5 s | 0.24 s | met |
+| the same: a zone is killed; it returns | 1 s; 0.5 s | 0.24 s; 0.13 s | met |
+
+The last two rows are the worst of Java, librdkafka and franz-go, in one run of `scripts/stock-failures roll zone-kill`.
+
+The other targets were not measured again, and keep [their earlier results](#the-targets).
 
 ## Beside the first version and Kafka
 

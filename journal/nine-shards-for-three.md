@@ -108,7 +108,26 @@ These are single runs, and no older build ran beside them.
 | `one-shard` | | 5.39, 13.9, 21.5 |
 | `peak-gigabyte` | 19.8, 1,446, 6,869 | 20.6, 4,045, 7,397 |
 
-Both runs of `peak-gigabyte` fell behind, at 949 and 964 of 999 MB/s. Earlier builds have done so in a machine's first round, and we do not know whether this is the same.
+Both runs of `peak-gigabyte` fell behind, at 949 and 964 of 999 MB/s. Earlier builds have done so in a machine's first round, and so did 9356b53c in the runs below.
+
+## All the changes, in turn with 9356b53c
+
+Commit 5ad2cafb ran in turn with 9356b53c on 32 EPYC cores, as plain builds under the newer generator. The host disturbed the first round of each. A ratio is of medians.
+
+| | 9356b53c | 5ad2cafb | ratio | target |
+|---|---|---|---|---|
+| `production`: ack p99, ms | 28.8, 20.9, 19.4 | 29.4, 15.0, 15.7 | 0.75 | 0.7, missed |
+| there, cores | 17.0, 16.4, 17.2 | 14.7, 15.1, 15.3 | 0.89 | 0.85, missed |
+| there, end-to-end p99 | 40.0, 30.6, 27.8 | 42.5, 23.9, 24.6 | 0.80 | no worse, met |
+| `production-beside-light`: ack p99 | | 27.2, 15.5, 14.9 | | as `production`, met |
+| `peak`: cores | 14.5, 14.6, 14.7 | 13.4, 13.0, 11.5 | 0.89 | 0.7, missed |
+| there, ack p99 | 12.0, 11.0, 11.0 | 14.4, 11.0, 10.4 | 1.00 | no worse, met |
+| there, end-to-end p99 | 18.1, 17.2, 17.2 | 20.2, 17.7, 17.5 | 1.03 | no worse, missed |
+| `peak-gigabyte`: ack p99 | 14,115, 44, 44 | 91, 40, 57 | 1.28 | no worse, not shown |
+| `peak-jump`: ack p99 | 115, 36, 46 | 56, 38, 452 | 1.22 | no worse, not shown |
+
+The run of 452 ms was on a quiet host, and we do not know its cause. `peak` took 11.5 or over 13 cores; the trials above suggest that this is whether a leader's work stays on few threads.
+[The guided build](a-guided-release.md#what-it-gains) passes the three targets that plain builds miss.
 
 ## What stands in the way
 
