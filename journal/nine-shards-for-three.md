@@ -127,7 +127,24 @@ Commit 5ad2cafb ran in turn with 9356b53c on 32 EPYC cores, as plain builds unde
 | `peak-jump`: ack p99 | 115, 36, 46 | 56, 38, 452 | 1.22 | no worse, not shown |
 
 The run of 452 ms was on a quiet host, and we do not know its cause. `peak` took 11.5 or over 13 cores; the trials above suggest that this is whether a leader's work stays on few threads.
-[The guided build](a-guided-release.md#what-it-gains) passes the three targets that plain builds miss.
+[The guided build](a-guided-release.md#what-it-gains) passes the targets for `production`'s p99 and for both loads' cores.
+
+The other loads ran likewise, with 1db38b16. A cell has the ack p99s in ms, and then the median of the cores.
+
+| | 9356b53c | 1db38b16 |
+|---|---|---|
+| **`peak-thin-links`** | 499, 203, 1,243; 15.1 | **1,883, 3,758, 2,398;** 14.1 |
+| `one-shard` | 12.3, 12.0, 12.6; 7.1 | 12.8, 13.1, 13.1; 6.9 |
+| `wide` | 14.9, 12.8, 13.8; 10.2 | 13.0, 13.1, 13.1; 9.0 |
+| `peak-kill` | 37.6, 16.5, 13.0; 15.3 | 16.1, 13.7, 12.8; 13.9 |
+| `tenth-fleet`, which nothing was tuned to | 8.4, 8.8, 8.2; 10.9 | 8.3, 8.1, 8.1; 9.9 |
+| `half-replay` | 85.0, 18.4, 20.7; 18.4 | 34.7, 18.8, 19.0; 17.4 |
+| there, MB/s replayed | 1,505, 1,472, 1,577 | 1,597, 1,516, 1,519 |
+| there, the slowest group's pace | 0.46, 0.49, 0.53 | 0.56, 0.57, 0.56 |
+| `stock`: librdkafka's p99 | 9.0, 9.1, 9.1 | 9.1, 9.3, 9.1 |
+| `stock`: Java's | 8, 8, 8 | 8, 9, 8 |
+
+**Thin links got worse in all three pairs,** and took 72 to 74 of the 75 MB/s. That was not bisected. The suspects are [the 16 MiB in flight](a-fixed-bound-on-commits.md), which can queue in a link, and [the send window](the-windows-base-delay.md), which replaced the uploads' giving way. `one-shard` is 0.7 ms slower.
 
 ## What stands in the way
 
